@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, RelayFrame, RequestId};
+use hoska_wire::placement::Partition;
 use hoska_wire::query::Query;
 use hoska_wire::{
     Class, Digest, Envelope, EventId, RelayId, ShortId, SignedDirectory, Topic, WrapHint,
@@ -117,6 +118,8 @@ pub(crate) struct DevicePublish {
     pub client: Client,
     pub request_id: RequestId,
     pub topic: Topic,
+    /// The partition whose holders save the events: that of `topic`, or of an invitation's group.
+    pub partition: Partition,
     /// The lowest priority among the events.
     pub class: Class,
     pub cost: usize,

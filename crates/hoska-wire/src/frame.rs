@@ -12,6 +12,7 @@ pub use crate::front_coding::{
     EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
 };
 use crate::id::{EventId, ShortId, Topic, WrapHint};
+use crate::placement::Partition;
 use crate::query::{Answer, Query, Range};
 pub use crate::receipt::Receipt;
 use crate::signature::Signature;
@@ -140,6 +141,17 @@ pub enum DeviceFrame {
     DirectoryRequest(u32),
     /// Like [`Self::Subscribe`], for all subscriptions of the connection.
     SetMode(SubscriptionMode),
+    /// Like [`Self::Publish`], for invitations to a group. The holders of that group store them and
+    /// give the receipts, so that its messages do not outlast the only way to find them. The holders
+    /// of the inbox get a copy.
+    PublishInvitations {
+        /// Identifies the responses.
+        request_id: RequestId,
+        /// The partition of the group.
+        group_partition: Partition,
+        /// Inbox events of one topic.
+        envelopes: EnvelopeBatch,
+    },
 }
 
 /// A frame from a relay to a device.

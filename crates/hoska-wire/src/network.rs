@@ -91,4 +91,9 @@ impl Network {
     pub fn verify_directory(&self) -> Result<&Directory, InvalidSignature> {
         self.directory.verify(&self.operator_key)
     }
+
+    /// Returns whether the signed directory makes relays delete old messages.
+    pub fn has_retention(&self) -> bool {
+        self.verify_directory().is_ok_and(|directory| directory.retention_seconds.is_some())
+    }
 }

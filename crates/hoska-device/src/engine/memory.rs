@@ -49,6 +49,8 @@ pub struct Memory {
     pub groups_awaiting_history: BTreeSet<Topic>,
     /// When their reviews make provisional cutoffs instead.
     pub history_deadlines: BTreeMap<Topic, SyncTime>,
+    /// When their restored drafts fail instead.
+    pub restored_draft_deadlines: BTreeMap<Topic, SyncTime>,
     /// Groups with a grant of this device for which no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     /// When the last lookup for a grant of this device has ended, by group.
@@ -101,6 +103,7 @@ impl Memory {
             last_work_topic: None,
             groups_awaiting_history: BTreeSet::new(),
             history_deadlines: BTreeMap::new(),
+            restored_draft_deadlines: BTreeMap::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             lookup_times: BTreeMap::new(),
             invitee_inboxes: BTreeMap::new(),

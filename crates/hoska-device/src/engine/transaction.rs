@@ -81,6 +81,10 @@ impl<'a> Transaction<'a> {
         })
     }
 
+    pub fn has_retention(&self) -> bool {
+        self.network.has_retention()
+    }
+
     /// Writes everything that was deferred, and commits unless `check` then fails.
     pub fn commit(
         mut self,

@@ -98,7 +98,8 @@ fn queued_send_shows_its_content_and_is_never_sealed_once_cancelled() {
         (parent, true, Some(LOCATION))
     );
     alice.discard_operation(wrong).unwrap();
-    let mut alice = alice.open_crash_image();
+    alice.open_crash_image().get_operation(wrong).unwrap_err();
+    let mut alice = alice.restart("restarted");
     bob.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["parent", "right"]);
     assert_eq!(alice.discard_operation(right).unwrap_err().category(), ErrorCategory::NotPermitted);

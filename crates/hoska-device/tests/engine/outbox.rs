@@ -47,7 +47,7 @@ fn send_that_a_restored_device_repeats_shows_once() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     bob.queue_draft(group, build_message("queued"));
-    let mut restored_bob = bob.restore_backup("restored");
+    let mut restored_bob = bob.open_snapshot("restored");
     for peer in [&mut bob, &mut restored_bob] {
         peer.finish_sync(group);
         let keyed = NewMessage { idempotency_key: Some("key".into()), ..build_message("keyed") };

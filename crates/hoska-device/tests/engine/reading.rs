@@ -177,7 +177,7 @@ fn duplicate_or_message_after_removal_has_no_urgent_mark() {
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
     alice.queue_draft(group, build_urgent("sealed twice"));
-    bob.pull(&mut alice.restore_backup("copy"));
+    bob.pull(&mut alice.open_snapshot("copy"));
     alice.remove(group, &mut carol);
     carol.send(group, build_urgent("late"));
     bob.pull(&mut carol);

@@ -1,10 +1,15 @@
 //! A device that runs from a backup, beside what its original has sent since.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use hoska_device::Environment;
 use hoska_device::model::*;
 use hoska_device::replica::Replica;
 use hoska_wire::{Class, Envelope};
 
-use crate::support::{Peer, build_message};
+use crate::support::{Peer, build_environment, build_message};
 
 fn build_file(byte: u8) -> NewFile {
     NewFile {
@@ -67,7 +72,7 @@ fn file_is_read_from_a_hidden_copy_if_the_shown_one_has_no_chunks() {
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
     bob.send_file(group, build_message("map"), build_file(1)).unwrap();
-    let mut restored = bob.restore_backup("restored");
+    let mut restored = bob.open_snapshot("restored");
     alice.remove(group, &mut carol);
     restored.pull(&mut alice);
     alice.deliver(export_without_chunks(&mut bob));
@@ -85,7 +90,7 @@ fn cancelled_draft_does_not_hide_the_message_that_has_reused_its_key() {
             false => peer.queue_draft(group, build_keyed_message(&number.to_string())),
         };
         let cancelled = send(&mut bob, 1);
-        let mut restored = bob.restore_backup("restored");
+        let mut restored = bob.open_snapshot("restored");
         bob.discard_operation(cancelled).unwrap();
         send(&mut bob, 2);
         alice.pull(&mut bob);
@@ -100,7 +105,7 @@ fn copy_that_comes_first_in_display_order_keeps_the_read_state_and_the_dismissal
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     bob.queue_draft(group, NewMessage { urgent: true, ..build_message("evacuate") });
-    let mut restored = bob.restore_backup("restored");
+    let mut restored = bob.open_snapshot("restored");
     alice.send_text(group, "status");
     bob.pull(&mut alice);
     alice.pull(&mut bob);
@@ -119,7 +124,7 @@ fn copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one() {
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
     bob.queue_draft(group, NewMessage { urgent: true, ..build_message("evacuate") });
-    let mut restored = bob.restore_backup("restored");
+    let mut restored = bob.open_snapshot("restored");
     alice.send_text(group, "status");
     bob.pull(&mut alice);
     alice.pull(&mut bob);
@@ -151,38 +156,77 @@ fn get_state(peer: &mut Peer, id: OperationId) -> OperationState {
 }
 
 #[test]
-fn restored_draft_waits_for_the_history_and_blocks_no_later_send() {
+fn restored_draft_is_never_sealed_and_blocks_no_later_send() {
     let ([_, _, mut restored], group, id) = copy_with_draft();
+    restored.export();
+    assert!(restored.get_operation(id).unwrap().error.unwrap().contains("send it again"));
     restored.mark_synced(group);
     restored.finish_work();
     let later_id = restored.queue_draft(group, build_message("in a partition"));
     assert_eq!(get_state(&mut restored, later_id), OperationState::Sealed);
-    let operation = restored.get_operation(id).unwrap();
-    assert!(operation.state == OperationState::Queued && operation.error.is_some());
+    assert_eq!(get_state(&mut restored, id), OperationState::Queued);
 
     let mut restored = restored.restart("restarted");
     restored.finish_sync(group);
-    assert_eq!(restored.get_texts(group), ["in a partition", "draft"]);
+    assert_eq!(restored.get_texts(group), ["in a partition"]);
+    assert_eq!(get_state(&mut restored, id), OperationState::Failed);
+    assert_eq!(restored.edit_operation(id, None).unwrap().fields.text, "draft");
 }
 
 #[test]
-fn restored_draft_fails_if_the_original_has_sent_anything_in_any_group() {
-    for is_other_group in [false, true] {
-        let ([mut alice, mut bob, mut restored], group, id) = copy_with_draft();
-        bob.discard_operation(id).unwrap();
-        let other = if is_other_group { alice.create_group_with(&mut [&mut bob]) } else { group };
-        restored.pull(&mut alice);
-        if is_other_group {
-            restored.finish_sync(group);
+fn restored_draft_fails_although_relays_never_confirm_the_history() {
+    let ([_, _, restored], group, id) = copy_with_draft();
+    let (directory, seconds) = (restored.close(), Arc::new(AtomicU64::new(0)));
+    let clock_seconds = Arc::clone(&seconds);
+    let clock = move || UNIX_EPOCH + Duration::from_secs(clock_seconds.load(Ordering::Relaxed));
+    let environment = Environment { clock: Box::new(clock), ..build_environment("restarted") };
+    let mut restored = Peer::open_with_environment(directory, environment);
+    restored.mark_synced(group);
+    restored.finish_work();
+    assert_eq!(get_state(&mut restored, id), OperationState::Queued);
+    let delay = restored.get_request_delay().unwrap();
+    seconds.store(3, Ordering::Relaxed);
+    restored.poll_requests(delay).unwrap();
+    restored.finish_work();
+    assert_eq!(get_state(&mut restored, id), OperationState::Failed);
+}
+
+#[test]
+fn leave_does_not_overtake_a_restored_draft() {
+    let ([_, mut bob, mut restored], group, id) = copy_with_draft();
+    let user_id = bob.get_user_id();
+    let error = restored.remove_member(group, user_id, None).unwrap_err();
+    assert!(error.to_string().contains("from a backup"), "{error}");
+    restored.discard_operation(id).unwrap();
+    restored.remove_member(group, user_id, None).unwrap();
+
+    bob.remove_member(group, user_id, None).unwrap();
+    let mut restored = bob.restore_backup("with a queued leave");
+    restored.finish_sync(group);
+    assert!(restored.get_group(group).unwrap().queued_changes[0].error.is_some());
+    assert_eq!(restored.get_member_names(group), ["alice", "bob"]);
+}
+
+#[test]
+fn store_that_is_rolled_back_in_place_does_not_seal_a_cancelled_draft() {
+    for is_edited in [false, true] {
+        let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob]);
+        let mut earlier = bob.open_snapshot("before the draft");
+        let id = bob.queue_draft(group, build_keyed_message("cancelled"));
+        bob.queue_draft(group, build_message("kept"));
+        let mut snapshot = bob.open_snapshot("snapshot");
+        match is_edited {
+            true => drop(bob.edit_operation(id, None).unwrap()),
+            false => bob.discard_operation(id).unwrap(),
         }
-        bob.send_text(other, "correction");
-        restored.pull(&mut bob);
-        restored.finish_sync(other);
-        let operation = restored.get_operation(id).unwrap();
-        assert_eq!(
-            (operation.state, operation.text.unwrap()),
-            (OperationState::Failed, "draft".into())
-        );
+        earlier.queue_draft(group, build_keyed_message("same key"));
+        for (peer, expected_text) in [(&mut snapshot, "kept"), (&mut earlier, "same key")] {
+            peer.deliver(list_uploads(&mut bob));
+            peer.finish_sync(group);
+            assert_eq!(peer.get_texts(group), [expected_text]);
+        }
+        assert_eq!(get_state(&mut snapshot, id), OperationState::Failed);
     }
 }
 
@@ -224,7 +268,7 @@ fn sequence_of_the_original_skips_no_event_of_a_restored_store() {
     bob.export();
     let mut restored = restored.restart("restarted");
     let applied_count = restored.get_status().unwrap().applied;
-    restored.send_messages(group, vec![build_message("new"); 29]).unwrap();
+    restored.send_messages(group, vec![build_message("new"); 30]).unwrap();
     let mut cursor = restored.start_export(bob.get_feed_sequence()).unwrap();
     assert_eq!(restored.read_export(&mut cursor).unwrap().len(), 30);
     assert_eq!(restored.read_feed(bob.get_feed_sequence(), 100).unwrap().len(), 30);
@@ -232,13 +276,18 @@ fn sequence_of_the_original_skips_no_event_of_a_restored_store() {
 }
 
 #[test]
-fn restored_draft_stops_waiting_for_a_group_that_has_removed_the_user() {
-    let ([mut alice, mut bob, mut restored], group, id) = copy_with_draft();
-    let other = alice.create_group_with(&mut [&mut bob]);
-    restored.pull(&mut alice);
-    restored.finish_sync(group);
-    assert_eq!(get_state(&mut restored, id), OperationState::Queued);
-    alice.remove(other, &mut bob);
-    restored.pull(&mut alice);
-    assert_eq!(get_state(&mut restored, id), OperationState::Sealed);
+fn sequence_of_another_restored_store_is_refused() {
+    let ([_, mut bob, mut first], group, _) = copy_with_draft();
+    let mut second = bob.restore_backup("second");
+    let sequences = [&mut first, &mut second].map(|peer| {
+        peer.send_text(group, "new");
+        peer.get_feed_sequence()
+    });
+    let mut third = first.restore_backup("third");
+    third.send_text(group, "newest");
+    assert_eq!(third.read_feed(sequences[0], 100).unwrap().len(), 1);
+    for (peer, index) in [(&mut first, 1), (&mut second, 0), (&mut third, 1), (&mut bob, 0)] {
+        peer.start_export(sequences[index]).unwrap_err();
+        peer.read_feed(sequences[index], 100).unwrap_err();
+    }
 }

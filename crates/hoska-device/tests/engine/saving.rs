@@ -2,7 +2,8 @@
 
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
-use hoska_device::replica::{Replica, UploadReport};
+use hoska_device::replica::{Replica, Upload, UploadReport};
+use hoska_wire::expiry::Tombstone;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Class, Directory, Network, RelayEntry};
 
@@ -124,4 +125,52 @@ fn partly_uploaded_file_is_not_deleted() {
     let event_id = alice.get_operation(id).unwrap().event_id.unwrap();
     let content = alice.read_attachment(group_id, event_id).unwrap();
     assert!(matches!(content, AttachmentContent::Complete(_)));
+}
+
+#[test]
+fn invitation_is_uploaded_with_its_group() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.finish_sync(group);
+    let uploads = alice.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
+    let invitations = uploads.iter().filter(|upload| upload.invited_topic == Some(group));
+    let topics = Vec::from_iter(invitations.map(|upload| upload.envelope.topic()));
+    assert!(topics.contains(&bob.get_inbox()) && !topics.contains(&group));
+}
+
+/// Returns a sender with a file of which relays with retention have signed for half of the chunks.
+fn start_upload_with_retention() -> (Peer, GroupId, OperationId, Vec<Upload>) {
+    let (mut alice, group) = create_sender();
+    let directory = alice.get_network().verify_directory().unwrap().clone();
+    let directory = Directory { version: 9, retention_seconds: Some(30 * 86_400), ..directory };
+    let directory = directory.sign(&SigningKey::from_seed(&[1; 32]));
+    alice.set_network(Network { directory, ..build_network() }).unwrap();
+    let id = send_file(&mut alice, group);
+    let chunks = alice.list_uploads(Class::Bulk, 0, 2, usize::MAX).unwrap();
+    report_receipts(&mut alice, Class::Bulk, 2, &[1, 2]);
+    (alice, group, id, chunks)
+}
+
+#[test]
+fn chunk_that_relays_have_deleted_is_uploaded_again_before_its_file_is_saved() {
+    let (alice, group, id, chunks) = start_upload_with_retention();
+    let mut alice = alice.restart("a month later");
+    let (epoch, short_id) = (chunks[0].envelope.header().epoch, chunks[0].envelope.id().to_short());
+    let tombstone = Tombstone { epoch, is_chunk: true, id: short_id };
+    alice.record_tombstones(group, &[tombstone], &[]).unwrap();
+    alice.set_history_confirmed(group, true);
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 2]), 3);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
+}
+
+#[test]
+fn receipts_from_before_a_restart_do_not_count_without_the_tombstones() {
+    let (alice, _, id, _) = start_upload_with_retention();
+    let mut alice = alice.restart("a month later");
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 2]), 2);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Sealed, vec![]));
+    assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 2]), 2);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
 }

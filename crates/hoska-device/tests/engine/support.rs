@@ -94,6 +94,17 @@ impl Peer {
         Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
     }
 
+    /// Opens a copy of this device's store that cannot know that it is one, like a snapshot of a
+    /// virtual machine.
+    pub fn open_snapshot(&mut self, seed: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        self.copy_store(directory.path()).unwrap();
+        let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+        connection.execute("UPDATE store_file SET inode = NULL, created_ns = NULL", []).unwrap();
+        drop(connection);
+        Self::open(directory, seed)
+    }
+
     /// Opens a copy of the files as a killed process would leave them.
     pub fn open_crash_image(&self) -> Self {
         let directory = TempDir::new().unwrap();
@@ -115,7 +126,11 @@ impl Peer {
     }
 
     pub fn open(directory: TempDir, seed: &str) -> Self {
-        Self { engine: Engine::open(directory.path(), build_environment(seed)).unwrap(), directory }
+        Self::open_with_environment(directory, build_environment(seed))
+    }
+
+    pub fn open_with_environment(directory: TempDir, environment: Environment) -> Self {
+        Self { engine: Engine::open(directory.path(), environment).unwrap(), directory }
     }
 
     pub fn get_contact(&mut self) -> String {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_wire::Class;
 use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
 
 use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
@@ -84,16 +84,31 @@ impl Router {
             let frame = RelayFrame::Refused { request_id: request.request_id, refusal: OVERLOADED };
             return self.respond_to_publish(&request, frame, request.cost);
         }
+        self.copy_to_inbox_holders(&request, now);
         let request_id = self.allocate_request_id();
         let attempts = Vec::with_capacity(HOME_COUNT);
         let publish = PendingPublish { request, started_at: now, attempts, has_outcome: false };
         self.advance_publish(request_id, publish, now);
     }
 
+    /// Sends invitations to the holders that deliver them. Their receipts are ignored, and the
+    /// holders of the group offer them what they miss.
+    fn copy_to_inbox_holders(&mut self, request: &DevicePublish, now: Time) {
+        let DevicePublish { topic, partition, class, .. } = *request;
+        let route = &self.routes[usize::from(partition)];
+        let peers = self.get_route(&topic).iter_peers();
+        let peers: Vec<Peer> =
+            peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
+        if !peers.is_empty() {
+            let (request_id, envelopes) = (self.allocate_request_id(), request.envelopes.clone());
+            self.send_to_all(peers, PeerFrame::Publish { request_id, topic, class, envelopes });
+        }
+    }
+
     /// Returns true if saving `request` needs a link that is behind. The publish would time out
     /// there and be repeated, until the link carries nothing but expired copies.
     fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
-        let holders = self.get_route(&request.topic).holders();
+        let holders = self.routes[usize::from(request.partition)].holders();
         let is_behind =
             if request.class >= Class::Message { Self::is_link_behind } else { Self::is_link_full };
         let behind_count = holders.iter().filter(|it| is_behind(self, it.peer, now)).count();
@@ -168,8 +183,8 @@ impl Router {
         publish: &mut PendingPublish,
         now: Time,
     ) {
-        let DevicePublish { topic, class, .. } = publish.request;
-        let holders = self.get_route(&topic).holders().iter().map(|holder| holder.peer);
+        let DevicePublish { topic, partition, class, .. } = publish.request;
+        let holders = self.routes[usize::from(partition)].iter_peers();
         let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_tried(*peer)).collect();
         // Stand-ins replace a full holder, but must not spread an overload.
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
@@ -180,7 +195,7 @@ impl Router {
             + publish.attempts.iter().filter(is_responsive).count();
         if responsive_count < SAVED_RECEIPT_COUNT {
             let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
-            let stand_ins = self.iter_stand_ins(get_partition(&topic)).filter(is_new);
+            let stand_ins = self.iter_stand_ins(partition).filter(is_new);
             let stand_ins: Vec<Peer> =
                 stand_ins.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
             peers.extend(stand_ins);

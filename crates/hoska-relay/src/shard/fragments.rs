@@ -67,7 +67,7 @@ impl Shard {
         requests.quota.lock().check_publish(now)?;
         let encoding = self.context.fragments.get_complete_upload((requests.client_key, manifest));
         let envelopes = [encoding.ok_or(UNAVAILABLE)?].into_iter().collect();
-        self.forward_publish(client, request_id, envelopes, manifest.length as usize, now)
+        self.forward_publish(client, request_id, None, envelopes, manifest.length as usize, now)
     }
 
     /// Without memory for the fragment, an empty one makes the device request the event again.

@@ -7,9 +7,10 @@ use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, Holder, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal,
     RelayFrame, RequestId,
 };
+use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::query::Query;
 use hoska_wire::signature::Signature;
-use hoska_wire::{Class, Digest, Envelope, WrapHint, codec};
+use hoska_wire::{Class, Digest, Envelope, Seal, WrapHint, codec};
 
 use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
@@ -96,7 +97,15 @@ impl Shard {
             }
             (_, DeviceFrame::Publish { request_id, envelopes }) => {
                 if let Err(refusal) =
-                    self.forward_publish(client, request_id, envelopes, length, now)
+                    self.forward_publish(client, request_id, None, envelopes, length, now)
+                {
+                    self.refuse_request(connection, request_id, refusal, now);
+                }
+            }
+            (_, DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }) => {
+                let partition = Some(group_partition);
+                if let Err(refusal) =
+                    self.forward_publish(client, request_id, partition, envelopes, length, now)
                 {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
@@ -249,6 +258,7 @@ impl Shard {
         &mut self,
         client: Client,
         request_id: RequestId,
+        group_partition: Option<Partition>,
         envelopes: EnvelopeBatch,
         length: usize,
         now: Time,
@@ -266,6 +276,15 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        let partition = group_partition.unwrap_or(get_partition(&topic));
+        let is_notice = |event: &Envelope| matches!(event.header().seal, Seal::Inbox { .. });
+        if partition >= PARTITION_COUNT
+            || (group_partition.is_some() && !events.iter().all(is_notice))
+        {
+            let reason =
+                format!("invitations need inbox events and a partition below {PARTITION_COUNT}");
+            return Err(Refusal::Invalid(reason));
+        }
         // The holders may have the wraps that an incomplete key event lacks.
         let complete_events = events.iter().filter(|event| event.is_complete());
         self.publishers
@@ -275,7 +294,8 @@ impl Shard {
         let cost = get_publish_cost(&encodings);
         requests.publish_cost += cost;
         requests.quota.lock().publish_cost += cost;
-        let publish = DevicePublish { client, request_id, topic, class, cost, envelopes };
+        let publish =
+            DevicePublish { client, request_id, topic, partition, class, cost, envelopes };
         self.send_to_router(RouterInput::Publish(publish));
         Ok(())
     }

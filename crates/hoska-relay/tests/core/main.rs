@@ -12,6 +12,7 @@ mod directory;
 mod failures;
 mod fairness;
 mod fragments;
+mod invitations;
 mod joins;
 mod overload;
 mod partitions;

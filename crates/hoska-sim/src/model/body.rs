@@ -111,6 +111,7 @@ pub enum Notice {
 pub enum NoticeItem {
     SiblingSecrets { log: Log, secrets: Vec<Key> },
     Grant { _group: Id, _agreement_key: Key, _invited: Vec<Id> },
+    CancelledDraft { _id: [u8; 16], _hash: Id },
 }
 
 #[derive(Clone, Debug, Deserialize)]

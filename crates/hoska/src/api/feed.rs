@@ -77,6 +77,7 @@ async fn read_feed(
     if accepts_event_stream(&headers) {
         // A reconnecting `EventSource` repeats its original URL, so the header takes precedence.
         let after = parse_last_event_id(&headers)?.unwrap_or(after);
+        device.call(move |engine| engine.check_sequence(after)).await?;
         let events =
             follow_feed(device, after, messages).map_err(axum::Error::new).and_then(async |item| {
                 Event::default().id(item.entry.sequence.to_string()).json_data(item)

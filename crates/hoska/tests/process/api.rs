@@ -135,8 +135,11 @@ fn malformed_requests_get_an_error_that_names_the_cause_and_change_nothing() {
         println!("{request_line} {body:.40}");
         expect_error(send_request(&device, request_line, &[], body), status, code, cause);
     }
-    assert_eq!(device.read_feed(u64::MAX, 1).unwrap(), []);
-    assert_eq!(device.export_lines(u64::MAX).unwrap(), [""; 0]);
+    for error in
+        [device.read_feed(u64::MAX, 1).unwrap_err(), device.export_lines(u64::MAX).unwrap_err()]
+    {
+        assert!(error.to_string().contains("another copy"), "{error}");
+    }
     assert_eq!(device.get_status().unwrap(), status);
 }
 
@@ -288,9 +291,14 @@ fn feed_has_the_message_of_a_draft_once_in_either_order_of_its_copies() {
     let fixture = Fixture::start(2);
     let mut original = fixture.start_user("alice", OFFLINE);
     let group_id = original.create_group_with("Shelter", &[]);
-    original.send_text(group_id, "draft");
     original.process.stop().unwrap();
     let copies = ["first", "second"].map(|name| fixture.start_copy(&original, name));
+    let message = NewMessage { idempotency_key: Some("key".into()), ..NewMessage::default() };
+    for device in &copies {
+        device
+            .send_message(group_id, &NewMessage { text: "draft".into(), ..message.clone() })
+            .unwrap();
+    }
     let exports = copies.each_ref().map(|device| device.export_lines(0).unwrap());
     for (device, lines) in copies.iter().zip(exports.iter().rev()) {
         device.import_lines(lines);

@@ -19,7 +19,7 @@ fn backup_is_ciphertext_that_only_its_secret_restores() {
     let fixture = Fixture::start(2);
     let [alice, _] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
     let group_id = alice.create_group_with("Secret shelter", &[]);
-    alice.send_text(group_id, "Secret draft");
+    let operation_id = alice.send_text(group_id, "Secret draft");
     let [key, other_key] = ["alice", "bob"].map(|name| fixture.get_recovery_key(name));
     let passphrase = "correct horse 水";
     for (name, option, input, secret, wrong_secret) in [
@@ -40,6 +40,7 @@ fn backup_is_ciphertext_that_only_its_secret_restores() {
         assert_eq!(list_names(&store), [""; 0]);
         run_with_input(&store, &restore, &format!("{secret}\r\n")).expect_success();
         let restored = fixture.start_device(name, OFFLINE);
+        restored.resend_draft(operation_id);
         restored.seal_drafts();
         assert_eq!(restored.list_texts(group_id), ["Secret draft"]);
     }

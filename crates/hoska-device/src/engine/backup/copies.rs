@@ -3,6 +3,8 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
+use rand::RngExt;
+
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::store::reserve::Priority;
@@ -11,9 +13,9 @@ use crate::model::Sequence;
 
 /// More feed entries than an original can have added.
 const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
-/// More than a device adds in a second. With [`MAX_UNIX_SECONDS`], sequences stay exact in JavaScript.
-const SEQUENCES_PER_SECOND: Sequence = 1 << 20;
-const MAX_UNIX_SECONDS: u64 = 1 << 32;
+/// Bounds the random rest of a gap, which separates the stores that are restored from one backup.
+/// Sequences stay exact in JavaScript for over 500 restores.
+const MAX_RANDOM_GAP: Sequence = 1 << 44;
 
 /// The inode of a file, and its time of birth in nanoseconds if no copy can have the same.
 type FileIdentity = (i64, Option<i64>);
@@ -21,9 +23,9 @@ type FileIdentity = (i64, Option<i64>);
 impl Engine {
     /// Treats the store as restored if it was last opened in another file. Call it first.
     pub(in crate::engine) fn detect_copy(&mut self) -> Result<(), Error> {
-        let (inode, created_ns, min_sequence): (Option<i64>, Option<i64>, _) =
+        let (inode, created_ns): (Option<i64>, Option<i64>) =
             self.connection.query_row("SELECT * FROM store_file", [], |row| row.try_into())?;
-        self.gate.set_min_sequence(min_sequence);
+        self.gate.set_min_sequence(self.read_min_sequence()?);
         let Some(identity) = self.read_file_identity()? else { return Ok(()) };
         // FAT and many FUSE drivers number their inodes anew at each mount.
         let is_same_file = match created_ns.zip(identity.1) {
@@ -44,23 +46,42 @@ impl Engine {
     }
 
     /// Stops what the original may have done or cancelled, and moves new feed entries above its
-    /// sequences, so that a reader which continues from one of those misses nothing. The time
-    /// separates two stores that are restored from one backup.
+    /// sequences, so that a reader which continues from one of those misses nothing.
     pub(super) fn record_restore(&mut self) -> Result<(), Error> {
-        let min_sequence = self.transact(|transaction| {
+        let gap_start = self.get_feed_sequence().max(self.read_min_sequence()?);
+        let gap_end = self.transact(|transaction| {
             transaction.priority = Priority::Deletion;
             transaction.record_restoration()?;
             transaction.fail_restored_grants()?;
             transaction.record_restored_drafts()?;
-            let seconds = transaction.memory.environment.get_unix_seconds().min(MAX_UNIX_SECONDS);
-            let query = "UPDATE store_file SET min_sequence = max(max(min_sequence, ?) + ?, ?)
-                         RETURNING min_sequence";
-            let last_sequence = transaction.gate.get_counts().last_sequence;
-            let parameters = (last_sequence, MIN_SEQUENCE_GAP, seconds * SEQUENCES_PER_SECOND);
-            Ok(transaction.gate.query_all(query, parameters, |row| row.get(0))?.pop())
+            let random_gap = transaction.memory.environment.rng.random_range(0..MAX_RANDOM_GAP);
+            let gap = (gap_start + MIN_SEQUENCE_GAP, gap_start + MIN_SEQUENCE_GAP + random_gap);
+            transaction.gate.execute("INSERT INTO foreign_sequences VALUES (?, ?)", gap)?;
+            Ok(gap.1)
         })?;
-        self.gate.set_min_sequence(min_sequence.unwrap_or(0));
+        self.gate.set_min_sequence(gap_end);
         Ok(())
+    }
+
+    /// Fails if `after` is a sequence of neither this store nor an original that it continues.
+    /// Reading from there would skip entries.
+    pub fn check_sequence(&self, after: Sequence) -> Result<(), Error> {
+        let query = "SELECT 1 FROM foreign_sequences WHERE range_start <= ?1 AND ?1 < range_end";
+        if (after <= self.get_feed_sequence() || after < self.read_min_sequence()?)
+            && !self.connection.prepare_cached(query)?.exists([after])?
+        {
+            return Ok(());
+        }
+        let reason = format!(
+            "sequence {after} is from another copy or a later state of this store; start from 0"
+        );
+        Err(Error::from_argument("after", reason))
+    }
+
+    /// Returns the lowest sequence of a new feed entry.
+    fn read_min_sequence(&self) -> Result<Sequence, Error> {
+        let query = "SELECT ifnull(max(range_end), 0) FROM foreign_sequences";
+        Ok(self.connection.query_row(query, [], |row| row.get(0))?)
     }
 
     /// Returns `None` for the simulator's stores, which are in no file.

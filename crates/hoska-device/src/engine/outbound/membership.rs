@@ -287,6 +287,9 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
+        if self.find_blocker(topic)?.is_none() {
+            self.check_no_restored_drafts(topic)?;
+        }
         self.cancel_queued_leaves(topic)?;
         // On a stale view, the last two admins could both leave. The recovery key cannot be stored.
         let needs_sync = recovery_key.is_none()

@@ -2,11 +2,13 @@
 //! See `journal/bug-restore-sends-a-cancelled-draft.md`.
 //!
 //! None of them is ever sealed, and later sends never wait for them. Each is completed by its
-//! message if that arrives. The others fail once relays have confirmed the history of their group,
+//! message if that arrives. The others fail once their group is synced,
 //! and keep their content for the user.
 //!
 //! A store that is rolled back in place looks like a restarted one. A cancellation therefore leaves
 //! a notice in the device's own inbox, which is synced before a draft is sealed.
+
+use std::time::Duration;
 
 use const_format::formatcp;
 use hoska_group::{Content, DeviceKeys, Message, NoticeItem, seal_notice};
@@ -21,6 +23,8 @@ use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
 
+/// Relays confirm no history while two of them are down.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAY_BE_SENT: &str =
     "it is from a backup or a copy, and may have been sent or cancelled since";
 const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
@@ -105,13 +109,20 @@ impl Transaction<'_> {
     }
 
     /// Fails the group's restored drafts once relays have confirmed its history, so that no draft
-    /// is reported as failed just before its message arrives.
+    /// is reported as failed just before its message arrives, or after [`HISTORY_TIMEOUT`].
     pub(super) fn review_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
         if !self.gate.has_row("SELECT 1 FROM restored_outboxes WHERE topic = ?", [topic.0])? {
             return Ok(());
         }
-        if !self.memory.confirmed_topics.contains(&topic) {
+        if !self.memory.is_synced(topic) {
+            return Ok(());
+        }
+        let now = self.memory.sync_clock.get_time();
+        let deadline =
+            *self.memory.restored_draft_deadlines.entry(topic).or_insert(now + HISTORY_TIMEOUT);
+        if !self.memory.confirmed_topics.contains(&topic) && now < deadline {
             self.memory.groups_awaiting_history.insert(topic);
+            self.limit_work_delay(deadline - now);
             return Ok(());
         }
         // Store versions 2 and 3 applied a message without completing its draft.

@@ -28,7 +28,10 @@ fn get_last_position(class: Class) -> UploadPosition {
 }
 
 impl Transaction<'_> {
+    /// Continues the positions of the stored uploads, whose receipts now have an unknown age.
     pub fn load_upload_number(&mut self) -> Result<(), Error> {
+        let update = "UPDATE uploads SET receipt_seconds = NULL WHERE receipt_seconds IS NOT NULL";
+        self.gate.execute(update, [])?;
         for class in Class::ALL {
             let number = self.gate.query_optional(
                 "SELECT position - ?1 FROM uploads WHERE position BETWEEN ?1 AND ?2 ORDER BY position DESC",
@@ -81,7 +84,11 @@ impl Transaction<'_> {
         let rows: Vec<(UploadPosition, [u8; 32])> = self.gate.query_all(
             "SELECT position, id FROM uploads WHERE position > ? AND position <= ? AND NOT has_receipts
              ORDER BY position LIMIT ?",
-            (after.max(get_first_position(class)), get_last_position(class), max_count.min(i32::MAX as usize)),
+            (
+                after.max(get_first_position(class)),
+                get_last_position(class),
+                max_count.min(i32::MAX as usize),
+            ),
             |row| row.try_into(),
         )?;
         let (mut uploads, mut byte_count) = (Vec::new(), 0);
@@ -133,9 +140,16 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.gate.execute(
-            "UPDATE uploads SET relays = ?2, has_receipts = ?3
+            "UPDATE uploads SET relays = ?2, has_receipts = ?3,
+             receipt_seconds = ifnull(receipt_seconds, iif(?4, ?5, NULL))
              WHERE position = ?1 AND (relays, has_receipts) IS NOT (?2, ?3)",
-            (position, codec::encode(&relays), has_receipts),
+            (
+                position,
+                codec::encode(&relays),
+                has_receipts,
+                relays == reported_relays,
+                self.memory.environment.get_unix_seconds(),
+            ),
         )?;
         if let Some(operation) = operation {
             // A relay that has one event of a file is not listed, because it may lack the others.

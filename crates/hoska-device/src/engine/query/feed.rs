@@ -27,6 +27,7 @@ impl Engine {
         limit: usize,
     ) -> Result<Vec<FeedEntry>, Error> {
         check_limit(limit)?;
+        self.check_sequence(after)?;
         let last_sequence = self.get_feed_sequence();
         let mut entries = Vec::new();
         self.transact(|transaction| {

@@ -47,6 +47,7 @@ impl Engine {
 
     /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
     pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
+        self.check_sequence(after)?;
         self.transact(|transaction| transaction.load_group_work())?;
         while self.prepare_export()? {}
         // What the export has sealed can leave work for the next sync.

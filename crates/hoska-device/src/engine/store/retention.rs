@@ -35,7 +35,7 @@ const MISSED_COUNTS: &str = formatcp!(
 
 impl Engine {
     pub(in crate::engine) fn has_retention(&self) -> bool {
-        self.network.verify_directory().is_ok_and(|it| it.retention_seconds.is_some())
+        self.network.has_retention()
     }
 }
 
@@ -67,11 +67,12 @@ impl Transaction<'_> {
 
     /// Keeps the tombstones of stored chunks too, because the user can delete their content.
     pub fn record_tombstones(
-        &self,
+        &mut self,
         topic: Topic,
         page: &[Tombstone],
         listed_epochs: &[ExpiredEpoch],
     ) -> Result<(), Error> {
+        self.discard_expired_receipts(page)?;
         let query = "SELECT count(*) FROM tombstones WHERE topic = ?";
         let row_count: Option<u64> =
             self.gate.query_optional(query, [topic.0], |row| row.get(0))?;

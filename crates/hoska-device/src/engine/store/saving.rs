@@ -8,13 +8,17 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use const_format::formatcp;
+use hoska_wire::expiry::Tombstone;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{RelayId, Topic, codec};
+use hoska_wire::{EventId, RelayId, Topic, codec};
 
 use crate::Error;
 use crate::engine::store::operations::{IS_UNSAVED, SAVED, SEALED};
 use crate::engine::transaction::Transaction;
 use crate::replica::UploadPosition;
+
+/// Far below the shortest retention period.
+const MAX_RECEIPT_AGE_SECONDS: u64 = 24 * 3600;
 
 /// The uploads of an operation, each with the relays that have signed for it.
 type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
@@ -31,6 +35,9 @@ impl Transaction<'_> {
                      (SELECT 1 FROM uploads WHERE operation = ?1 AND has_receipts = 0)";
         let topic = self.gate.query_optional(query, [operation], |row| row.get(0).map(Topic))?;
         let Some(topic) = topic else { return Ok(()) };
+        if self.discard_old_receipts(topic, operation)? {
+            return Ok(());
+        }
         let receipts = self.list_receipts(operation)?;
         let signers = receipts.iter().map(|(_, relays)| relays.clone());
         let relays = signers.reduce(|left, right| &left & &right).unwrap_or_default();
@@ -66,6 +73,46 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Repeats the uploads of operations whose events relays have deleted, according to `page`.
+    pub fn discard_expired_receipts(&mut self, page: &[Tombstone]) -> Result<(), Error> {
+        let query = "SELECT position FROM uploads
+                     WHERE id BETWEEN ? AND ? AND operation IS NOT NULL AND relays IS NOT NULL";
+        for tombstone in page {
+            let (first, last) = EventId::bound_prefix(&tombstone.id.0);
+            for position in self.gate.query_all(query, (first.0, last.0), |row| row.get(0))? {
+                self.discard_receipts(position)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the uploads of `operation` that relays may have deleted since their receipts, and
+    /// returns whether there are any. A confirmed history includes the tombstones that would say so.
+    fn discard_old_receipts(&mut self, topic: Topic, operation: i64) -> Result<bool, Error> {
+        let query = "SELECT position FROM uploads
+                     WHERE operation = ? AND ifnull(abs(receipt_seconds - ?) > ?, 1)";
+        let parameters =
+            (operation, self.memory.environment.get_unix_seconds(), MAX_RECEIPT_AGE_SECONDS);
+        let positions = match self.memory.confirmed_topics.contains(&topic) {
+            true => Vec::new(),
+            false => self.gate.query_all(query, parameters, |row| row.get(0))?,
+        };
+        if positions.is_empty() || !self.has_retention() {
+            return Ok(false);
+        }
+        positions.into_iter().try_for_each(|position| self.discard_receipts(position))?;
+        Ok(true)
+    }
+
+    fn discard_receipts(&mut self, position: UploadPosition) -> Result<(), Error> {
+        let update = "UPDATE operations SET relays = NULL
+                      WHERE position = (SELECT operation FROM uploads WHERE position = ?)";
+        self.gate.execute(update, [position])?;
+        let update = "UPDATE uploads SET relays = NULL, receipt_seconds = NULL WHERE position = ?";
+        self.gate.execute(update, [position])?;
+        self.repeat_upload(position)
     }
 
     /// Returns whether this device has an unsaved control event or invitation of the group.

@@ -129,7 +129,7 @@ impl Publisher {
         };
         if candidates.is_empty() && !batch.tried_relays.is_empty() {
             // A home that is full has been reached.
-            let mut homes = links.list_homes(batch.topic);
+            let mut homes = links.list_homes(batch.invited_topic.unwrap_or(batch.topic));
             homes.retain(|home| !batch.tried_relays.contains(home) && !batch.is_refused_as_full());
             let mut paths = homes.into_iter().filter_map(|home| find_path(links, paths, home, now));
             let Some(path) = paths.find(is_usable) else { return Some(Assignment::Exhausted) };

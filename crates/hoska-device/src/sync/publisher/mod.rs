@@ -262,20 +262,22 @@ impl Publisher {
         let uploads = replica.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
         cursor.has_more = !uploads.is_empty();
         cursor.after = uploads.last().map_or(cursor.after, |upload| upload.position);
-        let mut topics = BTreeMap::<Topic, (Vec<_>, Vec<_>)>::new();
+        let mut topics = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for upload in uploads {
             if let Some(topic) = upload.invited_topic {
                 self.invitation_ids.entry(topic).or_default().push(upload.envelope.id());
             }
-            let (envelopes, positions) = topics.entry(upload.envelope.topic()).or_default();
+            let key = (upload.envelope.topic(), upload.invited_topic);
+            let (envelopes, positions) = topics.entry(key).or_default();
             positions.push(upload.position);
             envelopes.push(upload.envelope);
         }
-        for (topic, (envelopes, mut positions)) in topics {
+        for ((topic, invited_topic), (envelopes, mut positions)) in topics {
             // The last upload exceeds `max_length`, and would otherwise be a batch of its own.
             for envelopes in split_envelopes(envelopes, 2 * max_length) {
                 let positions = positions.drain(..envelopes.len()).collect();
-                self.table.insert(lane, 0, Batch::new(topic, envelopes, positions));
+                let batch = Batch { invited_topic, ..Batch::new(topic, envelopes, positions) };
+                self.table.insert(lane, 0, batch);
             }
         }
         Ok(cursor.has_more)

@@ -5,6 +5,7 @@
 
 use hoska_wire::fragment::{Fragment, MAX_INLINE_LENGTH, Manifest};
 use hoska_wire::frame::{DeviceFrame, Receipt};
+use hoska_wire::placement::get_partition;
 
 use super::Publisher;
 use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase};
@@ -54,7 +55,13 @@ impl Publisher {
             (None, _) => {
                 length = batch.length;
                 let encodings = batch.envelopes.iter().map(|envelope| envelope.bytes().clone());
-                DeviceFrame::Publish { request_id, envelopes: encodings.collect() }
+                let envelopes = encodings.collect();
+                match batch.invited_topic.as_ref().map(get_partition) {
+                    Some(group_partition) => {
+                        DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }
+                    }
+                    None => DeviceFrame::Publish { request_id, envelopes },
+                }
             }
             (Some(manifest), Some((source, _))) if attempt.is_none() => {
                 phase = Phase::Resuming;

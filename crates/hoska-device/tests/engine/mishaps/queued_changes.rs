@@ -81,7 +81,7 @@ fn restored_backup_does_not_repeat_a_queued_leave_after_a_readmission() {
     let group = create_group(relay, &mut alice, &mut [&mut bob]);
     bob.queue_draft(group, build_message("goodbye"));
     leave_group(&mut bob, group);
-    let mut restored = bob.restore_backup("restored");
+    let mut restored = bob.open_snapshot("restored");
     relay.connect(&mut [&mut bob, &mut alice]);
     add_member(relay, group, &mut alice, &mut bob, Role::Member);
     relay.connect(&mut [&mut restored, &mut alice]);

@@ -49,7 +49,7 @@ fn member_whose_leave_is_queued_lets_the_next_one_succeed() {
     leave_group(&mut carol, group);
     carol.deliver(relay.envelopes.clone());
     // This makes the review due while the leave is still queued.
-    carol = carol.open_crash_image();
+    carol = carol.restart("restarted");
     relay.connect(&mut [&mut carol, &mut dave]);
     assert_eq!(dave.get_member_names(group), ["dave"]);
     assert_eq!(list_admin_names(&mut dave, group), ["dave"]);

@@ -54,7 +54,7 @@ pub struct Expected {
     pub backup_key: String,
 }
 
-pub fn check_fixtures(source: &Path) {
+pub fn check_fixtures(source: &Path, is_current_release: bool) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let root = temporary_directory.path().join("copy");
     copy_directory(source, &root);
@@ -68,7 +68,12 @@ pub fn check_fixtures(source: &Path) {
     .expect_success();
     for name in ["device", "restored"] {
         let device = start_device(&root.join(name), OFFLINE);
-        check_store(&device, &expected);
+        // Only a store that this release has opened can tell that it was copied.
+        let is_restored = name == "restored" || is_current_release;
+        check_store(&device, &expected, is_restored);
+        if is_restored {
+            device.resend_draft(expected.operation_ids[0]);
+        }
         check_store_continues(&device, &root, expected.group_id);
     }
     let unclean = start_device(&root.join("unclean"), OFFLINE);
@@ -78,10 +83,18 @@ pub fn check_fixtures(source: &Path) {
     check_relay(&root, &expected);
 }
 
-fn check_store(device: &DeviceProcess, expected: &Expected) {
+fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
     use OperationState::*;
     let Expected { group_id, ref operation_ids, ref store, .. } = *expected;
-    assert_includes(&read_store(device, operation_ids), store, "store");
+    let mut actual = read_store(device, operation_ids);
+    if is_restored {
+        let error = actual["operations"][0]["error"].take();
+        assert!(error.as_str().unwrap().contains("from a backup"), "{error}");
+        let groups = actual["groups"].as_array_mut().unwrap().iter_mut();
+        let operations = groups.flat_map(|group| group["unsaved"].as_array_mut().unwrap());
+        operations.filter(|it| it["error"] == error).for_each(|it| it["error"] = Value::Null);
+    }
+    assert_includes(&actual, store, "store");
     assert_eq!(device.list_texts(group_id), [&TEXTS[1..RELAYED_COUNT], &["sealed"]].concat());
     assert_eq!(read_attachment(device, group_id), ATTACHMENT);
     let page = device.list_messages(group_id, Some(&expected.cursor), Order::Ascending, 1).unwrap();

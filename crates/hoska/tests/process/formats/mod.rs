@@ -38,7 +38,7 @@ fn new_fixtures_open_with_their_whole_content() {
         None => temporary_directory.path().join("fixtures"),
     };
     write_fixtures(&directory);
-    check_fixtures(&directory);
+    check_fixtures(&directory, true);
 }
 
 #[test]
@@ -46,5 +46,5 @@ fn fixtures_of_every_release_open_with_their_whole_content() {
     let entries = get_fixture_root().read_dir().unwrap().map(|entry| entry.unwrap().path());
     let directories = Vec::from_iter(entries.filter(|path| path.is_dir()));
     assert!(!directories.is_empty());
-    directories.iter().for_each(|directory| check_fixtures(directory));
+    directories.iter().for_each(|directory| check_fixtures(directory, false));
 }

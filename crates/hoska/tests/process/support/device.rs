@@ -18,6 +18,8 @@ pub trait DeviceExt {
     /// Lists the names of the live members, sorted.
     fn list_member_names(&self, group_id: GroupId) -> Vec<String>;
     fn send_text(&self, group_id: GroupId, text: &str) -> OperationId;
+    /// Sends a queued or failed text again, as a user must after a restore.
+    fn resend_draft(&self, operation_id: OperationId);
     /// Seals queued drafts, as an offline device does only when it exports.
     fn seal_drafts(&self);
     fn import_lines(&self, lines: &[String]) -> ImportReport;
@@ -61,6 +63,12 @@ impl DeviceExt for Client {
 
     fn send_text(&self, group_id: GroupId, text: &str) -> OperationId {
         self.send_message(group_id, &build_message(text)).unwrap()
+    }
+
+    fn resend_draft(&self, operation_id: OperationId) {
+        let group_id = self.get_operation(operation_id).unwrap().group_id;
+        let fields = self.edit_operation(operation_id, None).unwrap().fields;
+        self.send_composition(group_id, &CompositionSend { fields, ..Default::default() }).unwrap();
     }
 
     fn seal_drafts(&self) {

@@ -17,6 +17,8 @@ CREATE TABLE draft_copies (
 
 -- An upload of an operation keeps its row, with its receipts, until the operation is saved.
 ALTER TABLE uploads ADD COLUMN has_receipts INTEGER NOT NULL DEFAULT 0;  -- so it is not published
+-- The wall clock at its first receipt, unless that has preceded the last start.
+ALTER TABLE uploads ADD COLUMN receipt_seconds INTEGER;
 DROP INDEX uploads_by_operation;
 CREATE INDEX uploads_by_operation ON uploads (operation, has_receipts) WHERE operation IS NOT NULL;
 
@@ -35,7 +37,10 @@ ALTER TABLE restored_outboxes DROP COLUMN change_count;
 UPDATE operations SET state = -1
 WHERE state < 3 AND state = 0 AND topic IN (SELECT topic FROM restored_outboxes);
 
--- The file in which this store was last opened, and the lowest sequence of a new feed entry; see
--- backup/copies.rs.
-CREATE TABLE store_file (inode INTEGER, created_ns INTEGER, min_sequence INTEGER NOT NULL) STRICT;
-INSERT INTO store_file VALUES (NULL, NULL, 0);
+-- The file in which this store was last opened; see backup/copies.rs.
+CREATE TABLE store_file (inode INTEGER, created_ns INTEGER) STRICT;
+INSERT INTO store_file VALUES (NULL, NULL);
+
+-- For each restore, the skipped sequences that only another restored store can have assigned. New
+-- feed entries start at the highest range_end.
+CREATE TABLE foreign_sequences (range_start INTEGER NOT NULL, range_end INTEGER NOT NULL) STRICT;
