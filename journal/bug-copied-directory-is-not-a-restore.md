@@ -7,7 +7,7 @@ Found by independent testers (models) of field procedures and of earlier leads.
 | Row | How it showed | Cause | Fix |
 |---|---|---|---|
 | N110 | A copy accepted a reset that kept the stolen original live, and sealed a cancelled addition | Only `restore` recorded a restore | The store records its file's time of birth, or its inode where there is none. Opening it in another file records a restore. |
-| N32 | `export --after` omitted new messages and verified | The restored feed assigned the original's later sequences again | After a restore, the feed continues at least 2^32 sequences higher, and at no less than 2^20 times the Unix time, which separates two restores of one backup. |
+| N32 | `export --after` omitted new messages and verified | The restored feed assigned the original's later sequences again | After a restore, the feed continues at least 2^32 sequences higher, at [a random offset](bug-second-restore-reuses-sequences.md). |
 
 **Limits.** These look like a restart: a copy that overwrites the same file, a snapshot of a file system or a virtual machine, and a copy
 of a store that only earlier releases have opened.

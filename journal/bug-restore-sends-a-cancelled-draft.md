@@ -12,21 +12,27 @@ Found by independent testers (models) of earlier leads and of recorded histories
 
 ## Fix
 
-A restored draft has a state of its own, outside the outbox. Its message completes it whenever that arrives, also after it has failed.
-Once relays have confirmed the history of every group, it returns to the outbox, unless the group has a new member, the device lacks
-some of the group's messages, or the original has sent anything since, in any group. It then fails and keeps its content.
+A restored draft has a state of its own, outside the outbox, and is never sealed. Its message completes it whenever that arrives, also after it has failed.
+Otherwise it fails, with its content, once relays have confirmed its group's history, or 3 s after the group is synced. Its `error` says so from the start.
 
-In the first version, a removal from the group whose history was awaited left the drafts of other groups waiting until a restart. It now wakes them.
+The first version returned it to the outbox unless the history showed that the original had run since. [Testers broke that in four ways](bug-restored-drafts-race.md),
+and no such rule can be right: an original that cancelled a draft and was lost has the same history as one that was lost before the cancellation.
+Failing it at the restore would be simpler still, but would call every delivered draft `failed` until its message arrives, which is N112.
+
+A store that is rolled back in place is not recognized as restored. So cancelling or editing a queued draft now leaves a notice in the device's own
+inbox, which is synced before anything is sealed. It has a hash of the draft, because a cancellation frees the idempotency key.
 
 ## Limits
 
-A cancellation leaves no event. An original that cancelled a draft and was lost without sending anything has the same history as one that
-was lost before the cancellation, and the draft is sent in both. An export or a LAN sync decides on the events that the device has then.
+A store that is rolled back in place still seals a cancelled draft if the notice never left the device, or if it exports or syncs over a LAN before it reaches relays. Its
+files and its input are then the same as after a plain restart, in which the draft must be sent.
 
 ## Cost
 
-New sends can overtake a restored draft. The user must send a failed one again, even if it was never sent or cancelled.
+The user must send every unsent draft again after a restore or a move to another file system. A draft whose message arrives late is `failed` until then.
+One notice of about 250 bytes per cancellation.
 
 ## Tests
 
-`restores::restored_draft_*` in the engine tests. The simulator's rollbacks are not recognized as restores, so it does not test this state.
+`restores::restored_draft_*` and `restores::store_that_is_rolled_back_in_place_*` in the engine tests, and `followup/rolled_back_store_sends_a_cancelled_draft`.
+The simulator's rollbacks are not recognized as restores, so it does not test this state. The tests of duplicate messages now use such a rollback.

@@ -1,13 +1,20 @@
-# Restored drafts race with joins, removals and leaves
+# Restored drafts race with joins, removals, leaves and outages
 
-Row: three new bugs, ranks 1 and 2. Status: not reached.
+Four new bugs, ranks 1 and 2. Status: fixed.
 
-**Found by** an independent tester (a model) who tried to break the fix of N109.
+Found by independent testers (models) who tried to break the fixes of N109 and N40.
 
-**How it showed.** A cancelled draft was sent although the original had since sent to a new group. A draft stayed queued
-after a removal from another group. A leave overtook a restored draft, which failed.
+| Script | How it showed | Cause |
+|---|---|---|
+| `followup/cancelled_draft_is_sent_despite_later_messages` | A cancelled draft was sent | The review missed groups that the device was still joining, and control events |
+| `followup/restored_draft_stays_queued_after_a_removal_elsewhere` | A draft stayed queued | The review waited for a group that was never confirmed |
+| `history/restored_draft_is_not_sent_with_two_relays_down` | The same | No group is confirmed while two relays are down |
+| `followup/leave_overtakes_a_restored_draft` | The draft failed, and its user was no member any more | The leave did not see it |
 
-**Cause.** `review_restored_drafts` waits only for groups that are live, and for one that is never confirmed.
-`has_outbox_entries` and `queue_change` ignore restored drafts.
+**Fix.** [A restored draft is never sealed](bug-restore-sends-a-cancelled-draft.md), so nothing depends on other groups, and its wait has a timeout that only fails it.
+A leave is refused while the group shows one as queued, and a queued leave behind one fails. A leave that waited would end the same way: the draft fails, and then cannot be sent again.
+An addition need not wait, because only the user sends the draft.
 
-**Tests.** `repro/followup/cancelled_draft_is_sent_*`, `restored_draft_stays_queued_*` and `leave_overtakes_*`.
+The script of the leave expected the moved draft to be sent by itself. It now expects the refusal, sends the draft again, and still requires its delivery.
+
+**Tests.** `restores::restored_draft_is_never_sealed_*`, `restored_draft_fails_although_*` and `leave_does_not_overtake_a_restored_draft`.

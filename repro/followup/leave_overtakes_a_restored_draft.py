@@ -1,5 +1,6 @@
-"""A leave must wait for an earlier draft, also after the data directory has been moved.
+"""A leave must not overtake an earlier draft, also after the data directory has been moved.
 
+A moved store seals no draft by itself. If it refuses the leave, the user sends the draft again.
 The move is a copy and a deletion, as between file systems. `--control` leaves it out.
 """
 
@@ -25,7 +26,11 @@ def check_leave(environment: Environment, is_control: bool) -> str | None:
         phone.data_directory = new_directory
     state = phone.start(offline=True).get_operation(operation_id)["state"]
     require(state == "queued", f"the draft is {state} before the leave")
-    phone.run("group", "leave", group_id)
+    if "from a backup" in phone.run("group", "leave", group_id, check=False).stderr:
+        text = phone.get_operation(operation_id)["text"]
+        phone.run("cancel", operation_id)
+        operation_id = phone.send_message(group_id, text)
+        phone.run("group", "leave", group_id)
     phone.stop()
     phone.start()
     if poll_until(lambda: DRAFT_TEXT in admin.get_texts(group_id), 10):

@@ -38,8 +38,7 @@ fn invitation_survives_with_any_one_home_of_its_group() {
         let partition = get_partition(&group.topic);
         let request = cluster.devices[sender].send_invitations(partition, &invitation);
         let receipts = cluster.wait_for_outcome(sender, request).receipts.clone();
-        let signers = BTreeSet::from_iter(receipts.iter().map(|id| cluster.find_relay(id)));
-        assert_eq!(signers, BTreeSet::from_iter(homes.clone()));
+        assert_eq!(receipts, homes.iter().map(|&index| cluster.get_id(index)).collect());
         assert_eq!(cluster.devices[recipient].get_delivered_ids(), [id]);
 
         let lost_relays = Vec::from_iter((0..6).filter(|&index| index != homes[survivor_index]));
@@ -65,4 +64,23 @@ fn invitations_need_inbox_events_and_a_valid_partition() {
         let outcome = cluster.wait_for_outcome(device, request);
         assert!(matches!(outcome.refusal, Some(Refusal::Invalid(_))), "{outcome:?}");
     }
+}
+
+/// Homes of the group do not replicate its invitations to each other. See the README's known issues.
+#[test]
+#[should_panic(expected = "the home lacks the invitation")]
+fn home_of_the_group_that_was_down_obtains_the_invitation() {
+    let mut cluster = Cluster::start(6);
+    let group = cluster.create_group(1);
+    let homes = cluster.rank_relays(group.topic);
+    let invitation = [build_invitation(&cluster, &group)];
+    cluster.kill_relay(homes[0]);
+    let sender = cluster.connect_device(homes[1]);
+    let request =
+        cluster.devices[sender].send_invitations(get_partition(&group.topic), &invitation);
+    assert!(cluster.wait_for_outcome(sender, request).is_saved());
+    cluster.restart_relay(homes[0]);
+    cluster.run_seconds(10);
+    let inbox = invitation[0].topic();
+    assert!(!cluster.read_stored_ids(homes[0], inbox).is_empty(), "the home lacks the invitation");
 }

@@ -1,0 +1,40 @@
+"""A store that is rolled back in place must not send a draft that it has cancelled since.
+
+The files keep their inodes, as in a snapshot of a file system. `--control` omits the rollback.
+"""
+
+import time
+
+from support import Environment, Network, poll_until, run_script
+
+CANCELLED_TEXT, KEPT_TEXT = "patient list, written in the wrong group", "pump is repaired"
+
+
+def check_rollback(environment: Environment, is_control: bool) -> str | None:
+    network = Network(environment).start()
+    phone, member = (network.create_device(name).start() for name in ("phone", "member"))
+    group_id = phone.create_group("Water", [member])
+    member.wait_until_joined(group_id)
+    phone.wait_until_all_saved()
+    phone.stop()
+    operation_id = phone.start(offline=True).send_message(group_id, CANCELLED_TEXT)
+    phone.stop()
+    snapshot = {path: path.read_bytes() for path in phone.data_directory.glob("*.db*")}
+    phone.run("cancel", operation_id)
+    phone.start()
+    time.sleep(3)
+    phone.stop()
+    if not is_control:
+        for path in set(phone.data_directory.glob("*.db*")) - set(snapshot):
+            path.unlink()
+        for path, content in snapshot.items():
+            path.write_bytes(content)
+
+    phone.start().send_message(group_id, KEPT_TEXT)
+    poll_until(lambda: KEPT_TEXT in member.get_texts(group_id), 10)
+    texts = member.get_texts(group_id)
+    return None if texts == [KEPT_TEXT] else f"expected: {[KEPT_TEXT]}; got: {texts}"
+
+
+if __name__ == "__main__":
+    run_script(check_rollback)
