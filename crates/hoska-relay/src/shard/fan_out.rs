@@ -26,6 +26,9 @@ use crate::refusal::OVERLOADED;
 const COALESCING_LENGTH: usize = 32 << 10;
 /// The broadcasts per second and topic that are passed on while the uplink is congested.
 const CONGESTED_BROADCAST_RATE: NonZeroU32 = NonZeroU32::MIN;
+/// Those that auditors get, which exceeds the rate of one requester. An auditor's edge delivers
+/// them too, and a few requesters would otherwise fill a narrow link with the second copies.
+const AUDITED_BROADCAST_RATE: NonZeroU32 = NonZeroU32::new(2).unwrap();
 
 /// For one connection. Every delivery and removal of a topic takes time for each of its handles.
 const MAX_HANDLES_PER_TOPIC: usize = 4;
@@ -41,6 +44,7 @@ pub(super) struct TopicState {
     unannounced_ids: Vec<ShortId>,
     next_announcement_tick: u64,
     broadcast_limit: RateLimit,
+    audited_broadcast_limit: RateLimit,
 }
 
 #[derive(Debug)]
@@ -272,7 +276,9 @@ impl Shard {
             return;
         }
         let frame = SharedFrame::encode_broadcast(payload);
-        for subscriber in state.recipients.iter().chain(&state.auditors) {
+        let is_audited = state.audited_broadcast_limit.try_consume(AUDITED_BROADCAST_RATE, now);
+        let auditors = state.auditors.iter().filter(|_| is_audited);
+        for subscriber in state.recipients.iter().chain(auditors) {
             if let Some(session) = self.sessions.get_mut(subscriber.connection) {
                 session.outbox.push_live(subscriber.handle, &frame, now);
                 self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
