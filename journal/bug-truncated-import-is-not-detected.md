@@ -5,4 +5,4 @@ Row K43, rank 3. Status: not fixed.
 It was known. An export of 0.1.0 that is cut at a line end has the same bytes as a whole, earlier export of that device, so no importer can tell them apart; it reports
 `is_verified: false`. Likewise, `import_events` of the bindings takes any part of an export, and cannot tell a part from a truncated whole. `start_import` checks a file.
 
-`import_events` could report an export of another network, and does not.
+`import_events` now fails for an export of another network, as `Import.finish` does. Test: `test_lines_of_another_network_are_reported` of the bindings.

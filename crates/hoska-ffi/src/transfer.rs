@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hoska_device::Engine;
 use hoska_device::model::{ImportCounts, Sequence};
-use hoska_device::transfer::{Exporter, Importer};
+use hoska_device::transfer::{DefectKind, Exporter, Importer};
 use tokio::sync::Mutex;
 
 use crate::device::Device;
@@ -70,10 +70,16 @@ impl Device {
     }
 
     /// Imports whole lines of an export, in any order. Returns once their events are durable.
+    /// Fails with `InvalidArgument` for the first line of an export of another network.
     async fn import_events(&self, lines: Vec<u8>) -> Result<ImportCounts, HoskaError> {
         let mut importer = Importer::new(self.0.clone());
         importer.write_chunk(&lines).await?;
-        Ok(importer.finish().await?.counts)
+        let report = importer.finish().await?;
+        // The other defects cannot be told from a part of an export.
+        match report.defect.filter(|defect| defect.kind == DefectKind::OtherNetwork) {
+            Some(defect) => Err(HoskaError::InvalidArgument(defect.message)),
+            None => Ok(report.counts),
+        }
     }
 
     /// Starts the import of a whole file, which is also checked for damaged and missing lines.

@@ -68,6 +68,13 @@ class BindingsTest(NetworkTestCase):
         self.assertEqual(await restored.read_feed(0), await amina.read_feed(0))
         self.assertEqual(await restored.get_event_state(group_id), hoska.EventState.APPLIED)
 
+    async def test_lines_of_another_network_are_reported(self) -> None:
+        amina = self.create_device("Amina", offline=True)
+        await amina.create_group(hoska.NewGroup(name="Water"))
+        chunk = await (await amina.start_export()).read_chunk() or b""
+        with self.assertRaisesRegex(HoskaError.InvalidArgument, "another network"):
+            await amina.import_events(re.sub(rb'"network":\d+', b'"network":1', chunk))
+
     async def test_linking_and_removal_work_through_export_alone(self) -> None:
         amina = self.create_device("Amina", offline=True)
         bao = self.create_device("Bao", offline=True)

@@ -1,13 +1,14 @@
 //! Files for removable media. See `journal/removable-media.md`.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::path::{self, Path, PathBuf};
 
-use tempfile::NamedTempFile;
+use tempfile::{Builder, NamedTempFile};
 
 /// Syncing this often keeps a store's commits from waiting behind gigabytes of dirty pages.
 const SYNC_INTERVAL: u64 = 16 << 20;
+const TEMPORARY_SUFFIX: &str = ".partial";
 
 /// A file with the mode 0600 that gets its name once it is complete, durable and read back.
 ///
@@ -21,11 +22,18 @@ pub struct VerifiedFile {
 }
 
 impl VerifiedFile {
-    /// Creates a temporary file beside `path`. Dropping the value removes it.
+    /// Creates a temporary file beside `path`. Dropping the value removes it, and the next one
+    /// for `path` removes what a killed process has left.
     pub fn create(path: &Path) -> io::Result<Self> {
         let path = path::absolute(path)?;
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let file = NamedTempFile::with_suffix_in(".partial", directory)?;
+        let name_hash = blake3::hash(path.file_name().unwrap_or_default().as_encoded_bytes());
+        let prefix = format!(".{}-", &name_hash.to_hex()[..16]);
+        remove_unlocked_files(directory, &prefix);
+        let file =
+            Builder::new().prefix(&prefix).suffix(TEMPORARY_SUFFIX).tempfile_in(directory)?;
+        // On a file system without locks, no other process can lock and remove it either.
+        _ = file.as_file().try_lock();
         Ok(Self { path, file, hasher: blake3::Hasher::new(), synced_size: 0 })
     }
 
@@ -53,6 +61,20 @@ impl VerifiedFile {
     }
 }
 
+/// Removes the temporary files with `prefix` whose writers have ended. A failure only leaves one.
+fn remove_unlocked_files(directory: &Path, prefix: &str) {
+    for entry in directory.read_dir().into_iter().flatten().flatten() {
+        let is_temporary =
+            |name: &str| name.starts_with(prefix) && name.ends_with(TEMPORARY_SUFFIX);
+        if entry.file_name().to_str().is_some_and(is_temporary)
+            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+        {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
 impl Write for VerifiedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.hasher.count() - self.synced_size >= SYNC_INTERVAL {
@@ -71,8 +93,6 @@ impl Write for VerifiedFile {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     fn write_file(path: &Path, contents: &[u8]) -> VerifiedFile {
@@ -91,6 +111,15 @@ mod tests {
         assert_eq!(fs::read(&path).unwrap(), b"1");
         third.commit(true).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"3");
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn temporary_file_of_a_killed_process_is_removed_by_the_next_write() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        drop(write_file(&path, b"killed").file.keep().unwrap());
+        write_file(&path, b"whole").commit(false).unwrap();
         assert_eq!(directory.path().read_dir().unwrap().count(), 1);
     }
 

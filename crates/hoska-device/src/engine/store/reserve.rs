@@ -27,6 +27,8 @@ const SLACK_SIZE: u64 = 64 << 10;
 const GRANULARITY: u64 = 1 << 20;
 /// The most that one transaction seals: a batch of 4 MiB, and then the largest file.
 const MAX_SEALED_SIZE: u64 = (4 << 20) + MAX_ATTACHMENT_SIZE as u64;
+/// A bound on the envelope, the rows and the index entries that sealing adds to a draft.
+const GROWTH_PER_DRAFT: u64 = 1 << 10;
 /// Sealing a whole composition frees its pages, and writes its events to the WAL and the file.
 const MIN_ERASURE_SIZE: u64 = RESERVE_SIZE + 3 * MAX_COMPOSITION_SIZE as u64;
 
@@ -47,7 +49,7 @@ pub struct Space {
     pub store_size: u64,
     /// What the database file must grow by at the next checkpoint.
     checkpoint_size: u64,
-    /// What sealing the queued files needs. Drafts are sealed in order, so a file that did not fit
+    /// What sealing the drafts needs. They are sealed in order, so one that did not fit
     /// would block the urgent messages and membership changes behind it.
     sealing_size: u64,
     free_size: u64,
@@ -277,14 +279,19 @@ impl Drop for Reserve {
 }
 
 /// A file's events are about 5% larger than the file, and are in the WAL and the database file at
-/// once. The next transaction reuses the pages of the sealed drafts.
+/// once. The next transaction reuses the pages of the sealed drafts, but what each draft grows by stays.
 fn measure_sealing_size(connection: &Connection) -> Result<u64, Error> {
     // The 64 largest drafts cover a batch.
     let query = "SELECT ifnull(sum(size), 0) FROM (
                  SELECT length(draft) AS size FROM operations INDEXED BY large_drafts
                  WHERE state = 0 AND length(draft) > 65536 ORDER BY length(draft) DESC LIMIT 64)";
     let size: u64 = connection.prepare_cached(query)?.query_row([], |row| row.get(0))?;
-    Ok(size.min(MAX_SEALED_SIZE) * 9 / 4)
+    let query = "SELECT draft_count, byte_count FROM draft_totals";
+    let (draft_count, byte_count): (u64, u64) =
+        connection.prepare_cached(query)?.query_row([], |row| row.try_into())?;
+    let growth = draft_count * GROWTH_PER_DRAFT + byte_count / 16;
+    // Whole steps keep each send from resizing the file. The reserve itself covers the remainder.
+    Ok(size.min(MAX_SEALED_SIZE) * 9 / 4 + growth / GRANULARITY * GRANULARITY)
 }
 
 fn get_free_size(file: &File) -> io::Result<u64> {
