@@ -174,3 +174,17 @@ fn receipts_from_before_a_restart_do_not_count_without_the_tombstones() {
     assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 2]), 2);
     assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
 }
+
+#[test]
+fn download_does_not_use_the_reserve_of_a_full_device() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    let bytes = vec![7; 8 << 20].into();
+    let file = NewFile { name: "map".into(), media_type: "text/plain".into(), bytes };
+    alice.send_file(group, build_message("map"), file).unwrap();
+    bob.deliver(alice.export().into_iter().filter(|it| it.header().class != Class::Bulk).collect());
+    let event_id = bob.get_messages(group)[0].event_id;
+    bob.set_storage_limit(Some(0)).unwrap();
+    let error = bob.read_attachment(group, event_id).unwrap_err();
+    assert_eq!(error.category(), hoska_device::ErrorCategory::StorageFull);
+}

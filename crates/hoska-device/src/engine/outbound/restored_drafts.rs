@@ -43,6 +43,8 @@ impl Transaction<'_> {
         let update = "UPDATE queued_changes SET error = ?
                       WHERE error IS NULL AND topic IN restored_outboxes";
         self.gate.execute(update, [HAS_RESTORED_DRAFTS])?;
+        // The original may have cancelled these too.
+        self.gate.execute("DELETE FROM revivable_drafts", [])?;
         let update = formatcp!("UPDATE operations SET state = {RESTORED} WHERE {IS_QUEUED}");
         Ok(self.gate.execute(update, []).map(drop)?)
     }
@@ -73,7 +75,8 @@ impl Transaction<'_> {
         // Cancelling is how the user of a full device frees the space of drafts.
         self.priority = Priority::Deletion;
         let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
-        if self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? != [QUEUED] {
+        let was_queued = self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];
+        if !self.prevent_revival(id)? && !was_queued {
             return Ok(());
         }
         self.publish_cancellation(&NoticeItem::CancelledDraft { id, hash: hash_draft(draft) })
@@ -95,7 +98,7 @@ impl Transaction<'_> {
         id: OperationId,
         hash: [u8; 32],
     ) -> Result<(), Error> {
-        let query = formatcp!("SELECT draft FROM operations WHERE id = ? AND state <= {QUEUED}");
+        let query = "SELECT draft FROM operations WHERE id = ? AND draft IS NOT NULL";
         if sender.derive_id() == self.memory.secrets.id()
             && let Some(draft) =
                 self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?
@@ -104,8 +107,14 @@ impl Transaction<'_> {
             let update =
                 formatcp!("UPDATE operations SET state = {FAILED}, error = ? WHERE id = ?");
             self.gate.execute(update, (WAS_CANCELLED, id.0))?;
+            self.prevent_revival(id)?;
         }
         Ok(())
+    }
+
+    /// Keeps a void removal from queuing the failed draft `id` again. Returns whether it would have.
+    fn prevent_revival(&mut self, id: OperationId) -> Result<bool, Error> {
+        Ok(self.gate.execute("DELETE FROM revivable_drafts WHERE id = ?", [id.0])? > 0)
     }
 
     /// Fails the group's restored drafts once relays have confirmed its history, so that no draft

@@ -7,6 +7,7 @@ use hoska_wire::{EventId, Topic};
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::store::draft_identity::DraftIdentity;
+use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::{AttachmentContent, GroupId, MAX_ATTACHMENT_SIZE};
 
@@ -74,6 +75,8 @@ impl Transaction<'_> {
                 missing_ids => downloads.push((missing_ids, manifest.chunks.len())),
             }
         }
+        // A full device stores no chunk, and needs its reserve for urgent messages.
+        self.priority = Priority::Ordinary;
         for &chunk_id in
             downloads.iter().filter(|_| requests_chunks).flat_map(|(missing_ids, _)| missing_ids)
         {
