@@ -291,3 +291,31 @@ fn sequence_of_another_restored_store_is_refused() {
         peer.read_feed(sequences[index], 100).unwrap_err();
     }
 }
+
+#[test]
+fn void_removal_does_not_revive_a_draft_of_a_copy() {
+    for is_snapshot in [false, true] {
+        let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut carol]);
+        alice.add_members(group, &[admin.get_contact()], Role::Admin).unwrap();
+        admin.pull(&mut alice);
+        alice.remove(group, &mut admin);
+        alice.finish_sync(group);
+        let id = carol.queue_draft(group, build_message("cancelled"));
+        admin.remove(group, &mut carol);
+        carol.pull(&mut admin);
+        let mut copy =
+            if is_snapshot { carol.open_snapshot("copy") } else { carol.restore_backup("copy") };
+        if is_snapshot {
+            carol.discard_operation(id).unwrap();
+            copy.deliver(list_uploads(&mut carol));
+        }
+        alice.pull(&mut admin);
+        alice.finish_sync(group);
+        alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
+        copy.pull(&mut alice);
+        copy.finish_sync(group);
+        assert!(copy.get_group_summary(group).unwrap().is_member);
+        assert_eq!(get_state(&mut copy, id), OperationState::Failed);
+    }
+}

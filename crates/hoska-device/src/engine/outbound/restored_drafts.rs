@@ -75,7 +75,8 @@ impl Transaction<'_> {
         // Cancelling is how the user of a full device frees the space of drafts.
         self.priority = Priority::Deletion;
         let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
-        let was_queued = self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];
+        let was_queued =
+            self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];
         if !self.prevent_revival(id)? && !was_queued {
             return Ok(());
         }
