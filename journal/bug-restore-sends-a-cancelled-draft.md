@@ -19,8 +19,10 @@ The first version returned it to the outbox unless the history showed that the o
 and no such rule can be right: an original that cancelled a draft and was lost has the same history as one that was lost before the cancellation.
 Failing it at the restore would be simpler still, but would call every delivered draft `failed` until its message arrives, which is N112.
 
-A store that is rolled back in place is not recognized as restored. So cancelling or editing a queued draft now leaves a notice in the device's own
+A store that is rolled back in place is not recognized as restored. So cancelling or editing a queued draft, or cancelling a queued addition, now leaves a notice in the device's own
 inbox, which is synced before anything is sealed. It has a hash of the draft, because a cancellation frees the idempotency key.
+
+A draft that a void removal has failed is normally queued again. A restore or a cancellation notice prevents that too.
 
 ## Limits
 

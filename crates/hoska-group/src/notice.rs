@@ -11,7 +11,7 @@ use crate::error::{AuthorError, Rejection};
 use crate::extension::Extension;
 use crate::group::GroupInbox;
 use crate::identity::{
-    AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserLog,
+    AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserId, UserLog,
 };
 use crate::message::OperationId;
 use crate::sibling_inbox::SiblingSecret;
@@ -132,6 +132,13 @@ pub enum NoticeItem {
         id: OperationId,
         /// The hash of the stored draft.
         hash: [u8; 32],
+    },
+    /// From a device to itself: it has cancelled a queued addition.
+    CancelledAddition {
+        /// The group.
+        group: Topic,
+        /// The user who was to be added.
+        user: UserId,
     },
 }
 

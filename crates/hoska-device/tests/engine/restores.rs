@@ -319,3 +319,17 @@ fn void_removal_does_not_revive_a_draft_of_a_copy() {
         assert_eq!(get_state(&mut copy, id), OperationState::Failed);
     }
 }
+
+#[test]
+fn store_that_is_rolled_back_in_place_does_not_seal_a_cancelled_addition() {
+    let [mut alice, mut carol] = ["alice", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.queue_draft(group, build_message("draft"));
+    alice.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    let mut snapshot = alice.open_snapshot("snapshot");
+    alice.cancel_addition(group, carol.get_user_id(), false).unwrap();
+    snapshot.deliver(list_uploads(&mut alice));
+    snapshot.finish_sync(group);
+    assert_eq!(snapshot.get_member_names(group), ["alice"]);
+    assert!(snapshot.get_group(group).unwrap().queued_changes[0].error.is_some());
+}

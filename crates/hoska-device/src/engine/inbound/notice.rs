@@ -57,8 +57,13 @@ impl Transaction<'_> {
                     return Ok(self.gate.hold(ready, link)?);
                 }
                 Some(NoticeItem::Grant { .. }) => {}
+                Some(NoticeItem::CancelledDraft { .. } | NoticeItem::CancelledAddition { .. })
+                    if sender.derive_id() != self.memory.secrets.id() => {}
                 Some(NoticeItem::CancelledDraft { id, hash }) => {
-                    self.receive_draft_cancellation(sender, id, hash)?;
+                    self.receive_draft_cancellation(id, hash)?;
+                }
+                Some(NoticeItem::CancelledAddition { group, user }) => {
+                    self.receive_addition_cancellation(group, user)?;
                 }
                 None => return self.hold_for_upgrade(ready.into()),
             },

@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 
 use const_format::formatcp;
-use hoska_group::{Contact, Role, UserId};
+use hoska_group::{Contact, NoticeItem, Role, UserId};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
+use super::restored_drafts::WAS_CANCELLED;
 use crate::engine::Engine;
 use crate::engine::store::decode;
 use crate::engine::store::operations::IS_QUEUED;
@@ -21,7 +22,7 @@ use crate::{Error, model};
 /// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
-/// Cancelling a queued grant leaves no event, so a backup cannot know of it.
+/// The notice of a cancellation may never have left the original.
 const RESTORED: &str = "the addition was restored from a backup; repeat it if it is still intended";
 
 /// A membership change as it is stored until it is sealed.
@@ -199,6 +200,23 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Fails the queued grants of `user`, which another copy of this store has cancelled.
+    pub fn receive_addition_cancellation(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<(), Error> {
+        for QueueEntry { position, mut change, error, .. } in self.list_queued_changes(topic)? {
+            let Some((contacts, _)) = change.edit_grant() else { continue };
+            if error.is_none() && contacts.iter().any(|contact| contact.log.user_id() == user) {
+                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
+                self.gate.execute(update, (WAS_CANCELLED, position))?;
+                self.update_invitee_inboxes(topic)?;
+            }
+        }
+        Ok(())
+    }
+
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
         let query = "SELECT position, after_operation, change, heads, error FROM queued_changes
                      WHERE topic = ? ORDER BY position";
@@ -327,6 +345,9 @@ impl Transaction<'_> {
                 continue;
             }
             has_cancelled = true;
+            if entry.error.is_none() {
+                self.publish_cancellation(&NoticeItem::CancelledAddition { group: topic, user })?;
+            }
             if contacts.is_empty() {
                 self.delete_queued_change(entry.position)?;
             } else {

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use const_format::formatcp;
-use hoska_group::{Content, DeviceKeys, Message, NoticeItem, seal_notice};
+use hoska_group::{Content, Message, NoticeItem, seal_notice};
 use hoska_wire::{Envelope, Topic, codec};
 
 use super::Draft;
@@ -28,7 +28,7 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAY_BE_SENT: &str =
     "it is from a backup or a copy, and may have been sent or cancelled since";
 const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
-const WAS_CANCELLED: &str = "another copy of this device's store has cancelled it";
+pub(super) const WAS_CANCELLED: &str = "another copy of this device's store has cancelled it";
 const HAS_RESTORED_DRAFTS: &str = "the group has queued messages from a backup or a copy, which \
     cannot be sent after a leave; send them again or cancel them, and then leave";
 
@@ -95,14 +95,12 @@ impl Transaction<'_> {
     /// draft with the same idempotency key.
     pub fn receive_draft_cancellation(
         &mut self,
-        sender: DeviceKeys,
         id: OperationId,
         hash: [u8; 32],
     ) -> Result<(), Error> {
         let query = "SELECT draft FROM operations WHERE id = ? AND draft IS NOT NULL";
-        if sender.derive_id() == self.memory.secrets.id()
-            && let Some(draft) =
-                self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?
+        if let Some(draft) =
+            self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?
             && hash_draft(&decode(&draft)?) == hash
         {
             let update =
