@@ -22,3 +22,16 @@ their own connections. Such a path adds nothing, so the draft no longer waits fo
 supplied the fewest bytes.
 
 **Tests.** The regressions `seed-809443` and `seed-2001004911`, and that test.
+
+## Still late
+
+The grants' second lookup adds frames, which shifts every random draw. Three stored scenarios then became late with one of their four seeds, and moved to `known-failures` with the same steps. The first figure is from before that
+change, and before other changes of the sync client.
+
+| Scenario | Late seeds of 20 | What the frames show |
+|---|---|---|
+| `seed-1002003447` | 8, then 10 | A 2G uplink spreads its fragments over four connections, and repeats some. |
+| `seed-2000040970` | 0, then 2 | With a quota of 7 held events, a joiner's repeated fetches keep its honest relay from being compared. |
+| `seed-1000012285` | 0, then 2 | An invitation reaches a device late beside a paused relay and a one-way partition. The cause is not traced. |
+
+`seed-892044` (0, then 3) and `late-behind-a-corrupting-relay-on-2g` (3 of 40 now) pass with their four seeds. In the first, queries wait behind two 8 KB publishes on a link that has just become 2G.
