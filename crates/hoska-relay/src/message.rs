@@ -124,6 +124,8 @@ pub(crate) struct DevicePublish {
     pub class: Class,
     pub cost: usize,
     pub envelopes: EnvelopeBatch,
+    /// See [`hoska_wire::frame::DeviceFrame::Publish`].
+    pub is_repair: bool,
 }
 
 pub(crate) struct DeviceQuery {

@@ -120,7 +120,7 @@ impl Metrics {
         let reason = match refusal {
             Refusal::MissingDependencies(_) => "missing_dependencies",
             Refusal::Overloaded { .. } => "overloaded",
-            Refusal::Full { .. } => "full",
+            Refusal::Full { .. } | Refusal::AlreadyStored(_) => "full",
             Refusal::Unavailable { .. } => "unavailable",
             Refusal::Unauthorized => "unauthorized",
             Refusal::Invalid(_) => "invalid",

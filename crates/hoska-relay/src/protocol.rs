@@ -57,7 +57,8 @@ pub(crate) enum PeerFrame {
     },
 
     // From a holder to an edge.
-    /// A refusal for missing dependencies is followed by a receipt if they arrive soon.
+    /// A refusal for missing dependencies is followed by a receipt if they arrive soon. A full
+    /// holder that has some of the events names them in [`Refusal::AlreadyStored`].
     Published {
         request_id: PeerRequestId,
         result: Result<Receipt, Refusal>,

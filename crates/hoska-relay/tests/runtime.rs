@@ -65,8 +65,10 @@ impl Cluster {
     async fn save(&self, index: usize, envelopes: &[Envelope]) {
         let mut client = self.connect(index).await;
         let batch = envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
-        let (publish, mut relays) =
-            (DeviceFrame::Publish { request_id: 1, envelopes: batch }, Vec::new());
+        let (publish, mut relays) = (
+            DeviceFrame::Publish { request_id: 1, envelopes: batch, is_repair: false },
+            Vec::new(),
+        );
         client.send_frame(&publish).await;
         while relays.len() < 2 {
             match client.wait_for_frame(Some).await {

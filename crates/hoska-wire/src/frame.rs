@@ -64,6 +64,9 @@ pub enum DeviceFrame {
         request_id: RequestId,
         /// The events. Key events carry all their wraps, unless the device cannot recompute them.
         envelopes: EnvelopeBatch,
+        /// True if a comparison has found the events missing, and no other publish waits for them.
+        /// The edge may then answer [`Refusal::AlreadyStored`].
+        is_repair: bool,
     },
     /// Queries one holder of a topic.
     Query {
@@ -109,6 +112,8 @@ pub enum DeviceFrame {
         request_id: RequestId,
         /// The envelope.
         manifest: Manifest,
+        /// As in [`Self::Publish`].
+        is_repair: bool,
     },
     /// Requests a part of an offered envelope. The response is [`RelayFrame::Fragment`].
     RequestFragment {
@@ -324,4 +329,8 @@ pub enum Refusal {
     /// The request is malformed; repeating it cannot succeed.
     #[error("relay refused an invalid request: {0:?}")]
     Invalid(String),
+    /// The holder that lacks these events of a repair is full, and two others store them. Further
+    /// copies would only fill stand-ins, so the device publishes the rest without them.
+    #[error("relay storage is full; {} events of the repair are stored already", .0.len())]
+    AlreadyStored(Vec<EventId>),
 }

@@ -90,7 +90,9 @@ impl Connection for RelayConnection {
         self.own_messages
             .insert(Envelope::parse(envelope.clone())?.id().to_short(), envelope.clone());
         let envelopes = [envelope].into_iter().collect();
-        self.frames.write_frame(&DeviceFrame::Publish { request_id: send, envelopes }).await
+        self.frames
+            .write_frame(&DeviceFrame::Publish { request_id: send, envelopes, is_repair: false })
+            .await
     }
 
     async fn receive(&mut self) -> Result<Notification> {

@@ -97,7 +97,8 @@ impl Publisher {
     async fn publish(&mut self, events: &[Envelope]) -> Result<Option<Refusal>> {
         self.request_id += 1;
         let envelopes = events.iter().map(|event| event.bytes().clone()).collect();
-        let frame = DeviceFrame::Publish { request_id: self.request_id, envelopes };
+        let frame =
+            DeviceFrame::Publish { request_id: self.request_id, envelopes, is_repair: false };
         self.frames.write_frame(&frame).await?;
         let mut receipt_count = 0;
         while receipt_count < SAVED_RECEIPT_COUNT {

@@ -93,7 +93,9 @@ async fn run_benchmark(arguments: &Arguments) {
     }
     for group in &groups {
         let envelopes = group.control_events.iter().map(|event| event.bytes().clone()).collect();
-        publishers[0].send(DeviceFrame::Publish { request_id: 0, envelopes }).unwrap();
+        publishers[0]
+            .send(DeviceFrame::Publish { request_id: 0, envelopes, is_repair: false })
+            .unwrap();
     }
     while totals.receipt_count.load(Relaxed) < (groups.len() * HOME_COUNT) as u64 {
         sleep(Duration::from_millis(10)).await;
@@ -120,6 +122,7 @@ async fn run_benchmark(arguments: &Arguments) {
             let event =
                 assemble(&groups[index].build_header(Class::Message, Vec::new()), &ciphertext);
             let frame = DeviceFrame::Publish {
+                is_repair: false,
                 request_id: 0,
                 envelopes: [event.bytes().clone()].into_iter().collect(),
             };

@@ -107,8 +107,8 @@ impl Holder {
                 _ if first_refusal.is_some() => {}
                 Staging::MissingDependency(id) => return self.park_publish(publish, id, now),
                 Staging::Refused(refusal @ Refusal::Invalid(_)) => first_refusal = Some(refusal),
-                Staging::Refused(refusal) => {
-                    first_refusal = Some(refusal);
+                Staging::Refused(_) => {
+                    first_refusal = Some(self.build_full_refusal(&publish)?);
                     break;
                 }
             }
@@ -119,6 +119,19 @@ impl Holder {
             None => self.ingest.uncommitted.push(publish),
         }
         Ok(())
+    }
+
+    /// Names the events of `publish` that are stored, so that the edge copies no repair of them.
+    fn build_full_refusal(&self, publish: &Publish) -> Result<Refusal> {
+        let (topic, mut stored_ids) = (publish.request.topic, Vec::new());
+        for &id in &publish.ids {
+            if self.writer.find_entry(&topic, id)?.is_some_and(|entry| entry.is_complete)
+                && !self.writer.store().damaged.contains(topic, id)
+            {
+                stored_ids.push(id);
+            }
+        }
+        Ok(if stored_ids.is_empty() { FULL } else { Refusal::AlreadyStored(stored_ids) })
     }
 
     fn park_publish(&mut self, publish: Publish, dependency: EventId, now: Time) -> Result<()> {

@@ -1,18 +1,19 @@
 //! Sends a device's publish to the holders of its topic, and returns their receipts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_wire::Class;
 use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
 use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::{Class, EventId};
 
 use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
+use super::routes::Role;
 use crate::endpoint::Time;
 use crate::message::{DevicePublish, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
-use crate::refusal::{OVERLOADED, UNAVAILABLE};
+use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
 
 /// After this long, stand-ins are asked in place of the holders that have not answered.
 const STAND_IN_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -38,6 +39,8 @@ struct Attempt {
     peer: Peer,
     started_at: Time,
     result: Option<Result<(), Refusal>>,
+    /// The events of a repair that the holder stores, although it is too full for the others.
+    stored_ids: BTreeSet<EventId>,
 }
 
 impl Publishes {
@@ -67,6 +70,15 @@ impl PendingPublish {
     /// A full holder must not hide that another could deliver the events if it had their dependencies.
     fn select_refusal(&self) -> Option<&Refusal> {
         self.iter_refusals().min_by_key(|refusal| matches!(refusal, Refusal::Full { .. }))
+    }
+
+    /// Lists the events that have enough copies, although the whole publish has too few receipts.
+    fn list_stored_ids(&self) -> Vec<EventId> {
+        let count_copies = |id: &EventId| {
+            self.attempts.iter().filter(|it| it.has_receipt() || it.stored_ids.contains(id)).count()
+        };
+        let ids = BTreeSet::from_iter(self.attempts.iter().flat_map(|it| &it.stored_ids));
+        ids.into_iter().copied().filter(|id| count_copies(id) >= SAVED_RECEIPT_COUNT).collect()
     }
 
     fn iter_refusals(&self) -> impl Iterator<Item = &Refusal> {
@@ -119,12 +131,18 @@ impl Router {
         &mut self,
         peer: Peer,
         request_id: PeerRequestId,
-        result: Result<Receipt, Refusal>,
+        mut result: Result<Receipt, Refusal>,
         now: Time,
     ) {
         let Some(mut publish) = self.publishes.pending.remove(&request_id) else { return };
         let is_open = |attempt: &&mut Attempt| attempt.peer == peer && !attempt.has_receipt();
         if let Some(attempt) = publish.attempts.iter_mut().find(is_open) {
+            if let Err(Refusal::AlreadyStored(ids)) = result {
+                let DevicePublish { is_repair, cost, .. } = publish.request;
+                let max_count = if is_repair { cost / size_of::<EventId>() } else { 0 };
+                attempt.stored_ids = ids.into_iter().take(max_count).collect();
+                result = Err(FULL);
+            }
             attempt.result = Some(result.clone().map(drop));
             if let Ok(receipt) = result {
                 self.forward_receipt(&mut publish, receipt, now);
@@ -159,11 +177,16 @@ impl Router {
     ) {
         let is_expired = now >= publish.started_at + PUBLISH_TIMEOUT;
         if !publish.has_outcome {
-            if !is_expired {
+            let stored_ids = publish.list_stored_ids();
+            if !is_expired && stored_ids.is_empty() {
                 self.forward_publish(request_id, &mut publish, now);
             }
-            if is_expired || self.cannot_be_saved(&publish, now) {
-                let refusal = publish.select_refusal().cloned().unwrap_or(UNAVAILABLE);
+            if is_expired || !stored_ids.is_empty() || self.cannot_be_saved(&publish, now) {
+                let refusal = if stored_ids.is_empty() {
+                    publish.select_refusal().cloned().unwrap_or(UNAVAILABLE)
+                } else {
+                    Refusal::AlreadyStored(stored_ids)
+                };
                 let released_cost = self.record_outcome(&mut publish);
                 let frame = RelayFrame::Refused { request_id: publish.request.request_id, refusal };
                 self.respond_to_publish(&publish.request, frame, released_cost);
@@ -184,7 +207,13 @@ impl Router {
         now: Time,
     ) {
         let DevicePublish { topic, partition, class, .. } = publish.request;
-        let holders = self.routes[usize::from(partition)].iter_peers();
+        let holders = self.routes[usize::from(partition)].holders();
+        // A full holder lacks what stand-ins have saved for it, so members keep repairing it. Those
+        // events must not be copied to each next stand-in.
+        let is_deferred = publish.request.is_repair && holders.iter().any(|holder| holder.is_full);
+        let holders =
+            holders.iter().filter(|it| !is_deferred || it.role != Role::StandIn || it.is_full);
+        let holders = holders.map(|holder| holder.peer);
         let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_tried(*peer)).collect();
         // Stand-ins replace a full holder, but must not spread an overload.
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
@@ -193,7 +222,10 @@ impl Router {
         };
         let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();
-        if responsive_count < SAVED_RECEIPT_COUNT {
+        let awaits_holder = is_deferred
+            && (peers.iter().any(|peer| self.is_responsive(*peer))
+                || publish.attempts.iter().filter(is_responsive).any(|it| it.result.is_none()));
+        if responsive_count < SAVED_RECEIPT_COUNT && !awaits_holder {
             let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
             let stand_ins = self.iter_stand_ins(partition).filter(is_new);
             let stand_ins: Vec<Peer> =
@@ -205,7 +237,12 @@ impl Router {
             peers.retain(|&peer| {
                 let is_full = self.is_link_full(peer, now);
                 let result = is_full.then_some(Err(OVERLOADED));
-                publish.attempts.push(Attempt { peer, started_at: now, result });
+                publish.attempts.push(Attempt {
+                    peer,
+                    started_at: now,
+                    result,
+                    stored_ids: BTreeSet::new(),
+                });
                 !is_full
             });
             let envelopes = publish.request.envelopes.clone();

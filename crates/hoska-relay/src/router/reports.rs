@@ -82,7 +82,9 @@ impl Router {
             let (id, reaches_home) = (self.context.id, route.reaches_home());
             let is_asked = self.topology.is_home(&id, partition)
                 || route.iter_peers().any(|peer| peer.id == id);
-            if reaches_home && (route.has_writable_home() || is_asked) {
+            // The copies of a full stand-in would fill the next one, and so on.
+            let is_full_stand_in = self.state.is_full && is_asked;
+            if is_full_stand_in || (reaches_home && (route.has_writable_home() || is_asked)) {
                 continue;
             }
             for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {

@@ -10,6 +10,7 @@ use hoska_wire::{Class, EventId, RelayId, codec};
 
 use super::Shard;
 use super::queries::QUERY_WINDOW;
+use super::requests::PublishKind;
 use crate::cost::COST_PER_READ;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{Client, RouterInput};
@@ -61,13 +62,15 @@ impl Shard {
         client: Client,
         request_id: RequestId,
         manifest: Manifest,
+        is_repair: bool,
         now: Time,
     ) -> Result<(), Refusal> {
         let requests = &self.sessions.get(client.connection).ok_or(UNAVAILABLE)?.requests;
         requests.quota.lock().check_publish(now)?;
         let encoding = self.context.fragments.get_complete_upload((requests.client_key, manifest));
         let envelopes = [encoding.ok_or(UNAVAILABLE)?].into_iter().collect();
-        self.forward_publish(client, request_id, None, envelopes, manifest.length as usize, now)
+        let kind = PublishKind::Events { is_repair };
+        self.forward_publish(client, request_id, kind, envelopes, manifest.length as usize, now)
     }
 
     /// Without memory for the fragment, an empty one makes the device request the event again.

@@ -26,6 +26,15 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
 
+#[derive(Clone, Copy)]
+pub(super) enum PublishKind {
+    Events {
+        is_repair: bool,
+    },
+    /// With the partition of their group.
+    Invitations(Partition),
+}
+
 impl Shard {
     /// Handles the complete frames in `input`. An error closes the connection.
     pub(super) fn receive_frames(
@@ -95,17 +104,22 @@ impl Shard {
             (_, DeviceFrame::Unsubscribe(handles)) => {
                 self.remove_subscriptions(connection, handles)
             }
-            (_, DeviceFrame::Publish { request_id, envelopes }) => {
-                if let Err(refusal) =
-                    self.forward_publish(client, request_id, None, envelopes, length, now)
-                {
+            (_, DeviceFrame::Publish { request_id, envelopes, is_repair }) => {
+                if let Err(refusal) = self.forward_publish(
+                    client,
+                    request_id,
+                    PublishKind::Events { is_repair },
+                    envelopes,
+                    length,
+                    now,
+                ) {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
             }
             (_, DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }) => {
-                let partition = Some(group_partition);
+                let kind = PublishKind::Invitations(group_partition);
                 if let Err(refusal) =
-                    self.forward_publish(client, request_id, partition, envelopes, length, now)
+                    self.forward_publish(client, request_id, kind, envelopes, length, now)
                 {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
@@ -182,8 +196,10 @@ impl Shard {
             (_, DeviceFrame::ResumeUpload { manifest, source }) => {
                 self.resume_upload(client, manifest, source, now);
             }
-            (_, DeviceFrame::PublishUpload { request_id, manifest }) => {
-                if let Err(refusal) = self.publish_upload(client, request_id, manifest, now) {
+            (_, DeviceFrame::PublishUpload { request_id, manifest, is_repair }) => {
+                if let Err(refusal) =
+                    self.publish_upload(client, request_id, manifest, is_repair, now)
+                {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
             }
@@ -258,7 +274,7 @@ impl Shard {
         &mut self,
         client: Client,
         request_id: RequestId,
-        group_partition: Option<Partition>,
+        kind: PublishKind,
         envelopes: EnvelopeBatch,
         length: usize,
         now: Time,
@@ -276,6 +292,10 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        let (group_partition, is_repair) = match kind {
+            PublishKind::Events { is_repair } => (None, is_repair),
+            PublishKind::Invitations(partition) => (Some(partition), false),
+        };
         let partition = group_partition.unwrap_or(get_partition(&topic));
         let is_notice = |event: &Envelope| matches!(event.header().seal, Seal::Inbox { .. });
         if partition >= PARTITION_COUNT
@@ -294,8 +314,16 @@ impl Shard {
         let cost = get_publish_cost(&encodings);
         requests.publish_cost += cost;
         requests.quota.lock().publish_cost += cost;
-        let publish =
-            DevicePublish { client, request_id, topic, partition, class, cost, envelopes };
+        let publish = DevicePublish {
+            client,
+            request_id,
+            topic,
+            partition,
+            class,
+            cost,
+            envelopes,
+            is_repair,
+        };
         self.send_to_router(RouterInput::Publish(publish));
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use hoska_relay::Limits;
 use hoska_relay::storage::{MemoryStorage, Storage};
-use hoska_wire::frame::Holder;
+use hoska_wire::frame::{Holder, Refusal};
 use hoska_wire::query::{Answer, Difference};
 use hoska_wire::{Class, Envelope};
 
@@ -214,6 +214,47 @@ fn event_on_full_stand_ins_is_found_and_is_not_copied_to_the_next_ones() {
     assert_eq!(cluster.get_status(ranking[7]).event_count, 0);
     fill_disks(&mut cluster, &ranking[7..]);
     let device = cluster.connect_device(ranking[0]);
+    cluster.devices[device].follow_topic(group.topic);
+    cluster.wait_for_event(device, &message[0]);
+}
+
+#[test]
+fn repair_copies_to_further_stand_ins_only_the_events_that_full_ones_lack() {
+    let mut cluster = Cluster::start(7);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    let messages = group.create_messages(2);
+    fill_disks(&mut cluster, &ranking[..3]);
+    cluster.run_seconds(2);
+    cluster.save_events(ranking[0], &[&group.control_events[..], &messages[..1]].concat());
+    fill_disks(&mut cluster, &ranking[3..5]);
+    cluster.run_seconds(2);
+    let device = cluster.connect_device(ranking[0]);
+    cluster.devices[device].is_repairing = true;
+    let request = cluster.devices[device].send_publish(&messages[..1]);
+    assert!(cluster.wait_for_outcome(device, request).is_saved());
+    let request = cluster.devices[device].send_publish(&messages);
+    let refusal = cluster.wait_for_outcome(device, request).refusal.clone();
+    assert_eq!(refusal, Some(Refusal::AlreadyStored(vec![messages[0].id()])));
+    let request = cluster.devices[device].send_publish(&messages[1..]);
+    cluster.run_seconds(3);
+    assert!(cluster.devices[device].outcomes[request].is_saved());
+    let stored_ids = cluster.read_stored_ids(ranking[5], group.topic);
+    assert_eq!([0, 1].map(|index| stored_ids.contains(&messages[index].id())), [false, true]);
+}
+
+#[test]
+fn full_stand_ins_copy_nothing_to_the_next_ones_while_no_home_is_reachable() {
+    let mut cluster = Cluster::start(7);
+    let group = cluster.create_group(1);
+    let (ranking, message) = (cluster.rank_relays(group.topic), [group.create_message()]);
+    ranking[..3].iter().for_each(|&home| cluster.kill_relay(home));
+    cluster.run_seconds(2);
+    cluster.save_events(ranking[3], &[&group.control_events[..], &message].concat());
+    fill_disks(&mut cluster, &ranking[3..5]);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.get_status(ranking[5]).event_count, 0);
+    let device = cluster.connect_device(ranking[6]);
     cluster.devices[device].follow_topic(group.topic);
     cluster.wait_for_event(device, &message[0]);
 }

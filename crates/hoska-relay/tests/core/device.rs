@@ -35,6 +35,8 @@ pub struct Outcome {
 pub struct Device {
     pub output: Vec<u8>,
     pub is_reading_paused: bool,
+    /// Whether publishes are sent as repairs.
+    pub is_repairing: bool,
     pub outcomes: Vec<Outcome>,
     pub delivered: Vec<Envelope>,
     /// The events that were delivered or read.
@@ -131,14 +133,18 @@ impl Device {
 
     pub fn send_raw_publish(&mut self, envelopes: impl IntoIterator<Item = Bytes>) -> usize {
         let (request_id, envelopes) = (self.add_outcome(), envelopes.into_iter().collect());
-        self.send_frame(&DeviceFrame::Publish { request_id, envelopes });
+        self.send_frame(&DeviceFrame::Publish {
+            request_id,
+            envelopes,
+            is_repair: self.is_repairing,
+        });
         request_id as usize
     }
 
     pub fn send_publish_upload(&mut self, envelope: &Envelope) -> usize {
         let (request_id, manifest) = (self.add_outcome(), Manifest::compute(envelope.bytes()));
         self.outcomes[request_id as usize].published_ids = vec![envelope.id()];
-        self.send_frame(&DeviceFrame::PublishUpload { request_id, manifest });
+        self.send_frame(&DeviceFrame::PublishUpload { request_id, manifest, is_repair: false });
         request_id as usize
     }
 

@@ -90,7 +90,10 @@ fn relay_refuses_malformed_frames_and_keeps_serving() {
 
     let envelopes = [Bytes::from("not an envelope")].into_iter().collect();
     let mut publish = Vec::new();
-    codec::write_frame(&DeviceFrame::Publish { request_id: 1, envelopes }, &mut publish);
+    codec::write_frame(
+        &DeviceFrame::Publish { request_id: 1, envelopes, is_repair: false },
+        &mut publish,
+    );
     assert!(matches!(send_until_refused(&network, &publish), Refusal::Invalid(_)));
 
     let mut stream =

@@ -40,6 +40,13 @@ pub(super) struct BatchKey {
     pub sequence: u64,
 }
 
+impl BatchKey {
+    /// Returns whether the batch is a repair that supplies no dependency of another.
+    pub fn is_optional(self) -> bool {
+        self.lane == Lane::Repair && self.depth == 0
+    }
+}
+
 /// One request of an attempt.
 #[derive(Clone, Copy)]
 pub(super) struct Part {

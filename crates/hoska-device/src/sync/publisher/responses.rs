@@ -1,5 +1,6 @@
 //! Receipts and refusals.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::frame::{Receipt, Refusal};
@@ -136,6 +137,12 @@ impl Publisher {
                 self.wake_events(topic, Some(relay), &ids);
                 self.release_deferred_batches(topic, key);
                 self.missing_dependencies.push((key, ids));
+            }
+            Refusal::AlreadyStored(ids) if key.is_optional() => {
+                let ids = BTreeSet::from_iter(ids);
+                if self.table.split_off(key, |id| ids.contains(id)).is_none() {
+                    self.retry_elsewhere(key, relay);
+                }
             }
             _ => self.retry_elsewhere(key, relay),
         }

@@ -50,7 +50,7 @@ impl Publisher {
         let source = batch.upload_source.filter(|&(relay, length)| {
             relay == path.relay || length as usize > self.work.get_device_window()
         });
-        let (mut phase, mut length) = (Phase::Published, 0);
+        let (mut phase, mut length, is_repair) = (Phase::Published, 0, key.is_optional());
         let request_id = link.send_request(|request_id| match (batch.manifest, source) {
             (None, _) => {
                 length = batch.length;
@@ -60,7 +60,7 @@ impl Publisher {
                     Some(group_partition) => {
                         DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }
                     }
-                    None => DeviceFrame::Publish { request_id, envelopes },
+                    None => DeviceFrame::Publish { request_id, envelopes, is_repair },
                 }
             }
             (Some(manifest), Some((source, _))) if attempt.is_none() => {
@@ -74,7 +74,7 @@ impl Publisher {
                 phase = Phase::Uploading(offset + length as u32);
                 DeviceFrame::Fragment(fragment)
             }
-            (Some(manifest), _) => DeviceFrame::PublishUpload { request_id, manifest },
+            (Some(manifest), _) => DeviceFrame::PublishUpload { request_id, manifest, is_repair },
         });
         let (request, round_trip) = ((path.connection, request_id), link.round_trip);
         let range = |manifest| FragmentRange { manifest, end: offset + length as u32 };

@@ -85,7 +85,7 @@ fn build_requests(events: &[Envelope]) -> Vec<DeviceFrame> {
         directory_version: 1,
     }];
     let envelopes = events.iter().map(|event| event.bytes().clone()).collect();
-    frames.push(DeviceFrame::Publish { request_id: 0, envelopes });
+    frames.push(DeviceFrame::Publish { request_id: 0, envelopes, is_repair: false });
     frames.extend(queries.map(|query| DeviceFrame::Query {
         request_id: 1,
         topic,

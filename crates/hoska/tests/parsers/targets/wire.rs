@@ -71,7 +71,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
     let (network, range) = (build_network(), Range { class: Class::Message, first: 1, last: 9 });
     let relay = network.operator_key;
     let device_frames = [
-        DeviceFrame::Publish { request_id: 1, envelopes: envelopes.clone() },
+        DeviceFrame::Publish { request_id: 1, envelopes: envelopes.clone(), is_repair: false },
         DeviceFrame::Query {
             request_id: 2,
             topic: Topic([1; 32]),
