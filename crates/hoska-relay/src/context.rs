@@ -24,8 +24,8 @@ pub(crate) struct Context {
     pub metrics: Metrics,
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
-    /// False from a start without a saved directory until another relay has shown its own. The
-    /// configured one may lack revocations, so no device is admitted meanwhile.
+    /// False from a start without a saved directory until a confirmed relay, or a majority of all, has
+    /// the same one. The configured one may lack revocations, so no device is admitted meanwhile.
     pub is_directory_confirmed: AtomicBool,
     pub quotas: Quotas,
     pub fragments: FragmentCache,

@@ -30,7 +30,11 @@ pub(crate) type PeerRequestId = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerFrame {
     /// The first frame, and any newer directory later. It may be what admits the sender.
-    Directory(DirectoryPage),
+    Directory {
+        page: DirectoryPage,
+        /// See [`crate::context::Context::is_directory_confirmed`]. The frame repeats when it changes.
+        is_confirmed: bool,
+    },
     /// Follows the first frame, and every change.
     State(HolderState),
     Heartbeat,

@@ -7,15 +7,17 @@ mod support;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_relay::ServeError;
 use hoska_relay::admin::{self, AdminError};
 use hoska_relay::provision::Operator;
+use hoska_relay::{RelayConfig, ServeError, files};
 use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
-use hoska_wire::{Class, Envelope, Topic, tls};
+use hoska_wire::signature::SigningKey;
+use hoska_wire::{Class, Directory, Envelope, RelayEntry, Topic, tls};
 use support::client::{
     Client, RunningRelay, create_network, load_config, wait_for_status, wait_until_ready,
 };
@@ -28,7 +30,7 @@ use tokio_rustls::TlsAcceptor;
 struct Cluster {
     operator: Operator,
     relays: Vec<RunningRelay>,
-    _root: TempDir,
+    root: TempDir,
 }
 
 impl Cluster {
@@ -38,7 +40,7 @@ impl Cluster {
         let relays =
             (0..3).map(|index| RunningRelay::start(load_config(&operator, index))).collect();
         wait_until_ready(&operator).await;
-        Self { operator, relays, _root: root }
+        Self { operator, relays, root }
     }
 
     async fn connect(&self, index: usize) -> Client {
@@ -85,6 +87,12 @@ impl Cluster {
                 frame => assert!(!matches!(frame, RelayFrame::Refused { .. }), "{frame:?}"),
             }
         }
+    }
+
+    /// Makes `directory` the configured one of a relay.
+    fn write_directory(&self, config: &RelayConfig, directory: &Directory) {
+        let key = files::read_key(&self.root.path().join("operator.key")).unwrap();
+        files::write_json(&config.directory_file, &directory.clone().sign(&key)).unwrap();
     }
 
     async fn stop(self) {
@@ -211,6 +219,75 @@ async fn relay_on_an_empty_disk_admits_no_device_until_a_peer_has_shown_its_dire
     let frame = Client::connect(&revoked, &entry).await.receive_frame().await;
     assert_eq!(frame, Some(RelayFrame::Close(Refusal::Unauthorized)));
     assert_eq!(cluster.connect(0).await.receive_frame().await, Some(RelayFrame::Welcome));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn two_of_five_relays_on_empty_disks_do_not_confirm_each_other() {
+    let root = tempfile::tempdir().unwrap();
+    let operator = create_network(root.path(), 5);
+    let (network, entry) = (operator.get_network(), &operator.directory().relays[0]);
+    let mut relays =
+        Vec::from_iter((0..2).map(|it| RunningRelay::start(load_config(&operator, it))));
+    wait_for_status(&network, entry, |status| status.connected_relay_count == 1).await;
+    let frame = Client::connect(&network, entry).await.receive_frame().await;
+    assert!(matches!(frame, Some(RelayFrame::Close(Refusal::Unavailable { .. }))), "{frame:?}");
+    relays.push(RunningRelay::start(load_config(&operator, 2)));
+    wait_for_status(&network, entry, |status| status.connected_relay_count == 2).await;
+    while Client::connect(&network, entry).await.receive_frame().await != Some(RelayFrame::Welcome)
+    {
+    }
+    for relay in relays {
+        relay.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn network_without_a_history_adopts_no_branch_from_a_relay_of_an_outdated_copy() {
+    for is_added in [true, false] {
+        let mut cluster = Cluster::start().await;
+        let (own, config) =
+            (cluster.operator.directory().clone(), load_config(&cluster.operator, 2));
+        cluster.relays.pop().unwrap().stop().await.unwrap();
+        fs::remove_dir_all(&config.data_dir).unwrap();
+        let mut branch = Directory { version: 9, retention_seconds: Some(1 << 30), ..own.clone() };
+        if is_added {
+            let key = SigningKey::from_seed(&[7; 32]);
+            let text = fs::read_to_string(&config.key_file).unwrap();
+            let prefix = text.split_inclusive(':').next().unwrap();
+            fs::write(&config.key_file, [prefix, &"07".repeat(32)].concat()).unwrap();
+            branch.relays[2] = RelayEntry { id: key.public_key(), ..own.relays[2].clone() };
+        }
+        cluster.write_directory(&config, &branch);
+        cluster.relays.push(RunningRelay::start(config.clone()));
+        // It dials every relay within a second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let network = cluster.operator.get_network();
+        for relay in &own.relays[..2] {
+            let status = admin::get_status(&network, relay).await.unwrap();
+            assert_eq!(status.directory_version, own.version, "is_added {is_added}");
+        }
+        assert!(!config.data_dir.join("directory.json").exists());
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn relays_that_have_missed_a_change_of_an_earlier_release_adopt_it() {
+    let mut cluster = Cluster::start().await;
+    let (own, network) = (cluster.operator.directory().clone(), cluster.operator.get_network());
+    for relay in cluster.relays.drain(..) {
+        relay.stop().await.unwrap();
+    }
+    let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));
+    let changed = Directory { version: 9, retention_seconds: Some(1 << 30), ..own.clone() };
+    cluster.write_directory(&configs[0], &changed);
+    fs::copy(&configs[0].directory_file, configs[0].data_dir.join("directory.json")).unwrap();
+    fs::remove_dir_all(&configs[1].data_dir).unwrap();
+    cluster.relays.extend(configs.map(RunningRelay::start));
+    for relay in &own.relays {
+        wait_for_status(&network, relay, |it| it.is_ready && it.directory_version == 9).await;
+    }
     cluster.stop().await;
 }
 

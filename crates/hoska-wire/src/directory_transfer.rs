@@ -90,6 +90,11 @@ impl DirectoryPage {
     pub fn get_version(&self) -> u64 {
         self.partial.get_version()
     }
+
+    /// Returns true if the page claims to be of `signed`.
+    pub fn is_page_of(&self, signed: &SignedDirectory) -> bool {
+        self.partial.signature == signed.signature
+    }
 }
 
 impl DirectoryAssembler {

@@ -317,8 +317,9 @@ impl World {
 
     /// Publishes the next version of the directory to the relays only.
     pub fn change_directory(&mut self, change: impl FnOnce(&mut Directory)) {
-        change(&mut self.directory);
-        self.directory.version += 1;
+        let mut next = self.directory.clone();
+        change(&mut next);
+        self.directory = self.directory.build_successor(next);
         let signed = self.directory.clone().sign(&self.operator_key);
         self.relays
             .iter_mut()

@@ -46,6 +46,8 @@ pub(super) struct Link {
     phase: Phase,
     state: HolderState,
     pub assembler: DirectoryAssembler,
+    /// The peer's last page, and whether its directory was confirmed.
+    pub announcement: Option<(DirectoryPage, bool)>,
     input: BytesMut,
     output: LinkOutput,
     is_responsive: bool,
@@ -145,6 +147,7 @@ impl Router {
             phase: Phase::Unknown,
             state: HolderState::default(),
             assembler: DirectoryAssembler::default(),
+            announcement: None,
             input: BytesMut::new(),
             output: LinkOutput::default(),
             is_responsive: true,
@@ -170,10 +173,7 @@ impl Router {
         {
             link.phase = Phase::Greeted;
             let peer = Peer { id: link.id, link: Some(connection) };
-            self.send_frame(
-                peer,
-                PeerFrame::Directory(self.topology.signed().build_announcement()),
-            );
+            self.send_frame(peer, self.build_announcement());
             self.send_frame(peer, PeerFrame::State(self.advertised_state));
         }
     }
@@ -183,12 +183,12 @@ impl Router {
         let peer = Peer { id: link.id, link: Some(connection) };
         match (link.phase, frame) {
             (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
-            (Phase::Greeted, PeerFrame::Directory(page)) => {
-                self.receive_directory(peer, page, now);
+            (Phase::Greeted, PeerFrame::Directory { page, is_confirmed }) => {
+                self.receive_directory(peer, page, is_confirmed, now);
                 self.admit_link(peer, connection, now);
             }
-            (Phase::Unknown, PeerFrame::Directory(page)) => {
-                self.identify_link(peer, connection, page, now)
+            (Phase::Unknown, PeerFrame::Directory { page, is_confirmed }) => {
+                self.identify_link(peer, connection, page, is_confirmed, now)
             }
             // The peer needs the directory to learn who this relay is.
             (Phase::Greeted | Phase::Removed, PeerFrame::DirectoryRequest(first_index)) => {
@@ -206,9 +206,10 @@ impl Router {
         peer: Peer,
         connection: ConnectionKey,
         page: DirectoryPage,
+        is_confirmed: bool,
         now: Time,
     ) {
-        let assembly = self.assemble_directory(peer, connection, page, now);
+        let assembly = self.assemble_directory(peer, connection, page, is_confirmed, now);
         let is_listed = self.is_listed(&peer.id);
         let Some(link) = self.links.get_mut(connection) else { return };
         let is_former_relay = |signed: &SignedDirectory| {
@@ -219,14 +220,12 @@ impl Router {
             Assembly::Request(_) => link.last_received = now,
             Assembly::Pending => {}
             Assembly::Complete(_) if is_listed => {
-                self.confirm_directory();
                 self.greet_if_known(connection);
                 self.admit_link(peer, connection, now);
             }
             Assembly::Complete(signed) if is_former_relay(&signed) => {
                 (link.phase, link.last_received) = (Phase::Removed, now);
-                let page = self.topology.signed().build_announcement();
-                self.send_frame(peer, PeerFrame::Directory(page));
+                self.send_frame(peer, self.build_announcement());
             }
             _ => self.begin_close(connection, "the key is not in the directory"),
         }
@@ -248,6 +247,7 @@ impl Router {
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
         self.send_to_holder(HolderInput::LinkUp(peer));
         self.add_source(peer, now);
+        self.confirm_directory();
     }
 
     pub(super) fn begin_close(&mut self, connection: ConnectionKey, reason: &str) {

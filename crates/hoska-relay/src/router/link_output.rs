@@ -97,7 +97,9 @@ impl LinkOutput {
             _ => {
                 self.has_expedited_response |= matches!(
                     frame,
-                    PeerFrame::Directory(_) | PeerFrame::DirectoryRequest(_) | PeerFrame::Heartbeat
+                    PeerFrame::Directory { .. }
+                        | PeerFrame::DirectoryRequest(_)
+                        | PeerFrame::Heartbeat
                 );
                 return self.responses.extend_from_slice(encoding);
             }

@@ -183,7 +183,9 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         match frame {
-            PeerFrame::Directory(page) => self.receive_directory(peer, page, now),
+            PeerFrame::Directory { page, is_confirmed } => {
+                self.receive_directory(peer, page, is_confirmed, now)
+            }
             PeerFrame::DirectoryRequest(first_index) => self.serve_directory(peer, first_index),
             PeerFrame::State(state) => self.set_peer_state(peer, state),
             PeerFrame::Heartbeat => {}
@@ -271,7 +273,9 @@ impl Endpoint for Router {
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
             RouterInput::HolderProbed => self.probes.finish_holder_probe(),
             RouterInput::DeviceDirectory(page) => self.receive_device_directory(page, now),
-            RouterInput::Directory(signed) => self.update_directory(signed, now),
+            RouterInput::Directory(signed) => {
+                self.update_directory(self.topology.try_update(signed), now)
+            }
         }
         self.finish_step(now);
     }

@@ -76,12 +76,7 @@ impl Connector {
             let result = result.map_err(|error| error.to_string());
             if previous.replace(result.clone()).as_ref() != Some(&result) {
                 match result {
-                    Ok(directory) => {
-                        let current = self.mailboxes.topology.borrow().clone();
-                        if current.try_update(directory.clone()).is_some() {
-                            self.submit_directory(directory);
-                        }
-                    }
+                    Ok(directory) => self.submit_directory(directory),
                     Err(error) => tracing::warn!(%error, "cannot reload the directory"),
                 }
             }
