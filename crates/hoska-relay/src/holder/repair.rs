@@ -76,7 +76,7 @@ impl Holder {
         };
         repairs.next_unread_offset = range.end;
         // They were validated when they were stored, and their dependencies may be in another range.
-        for envelope in self.writer.read_range_again(range) {
+        for envelope in self.writer.read_range_again(range)? {
             if !self.is_redundant(&envelope)? {
                 self.stage_valid_event(&envelope, false)?;
             }

@@ -314,7 +314,7 @@ impl Holder {
             Some((last, _)) => Ok(Phase::Searching { end, next_event: last.to_next(), is_needed }),
             None if is_needed => self.finish_compaction(),
             None => {
-                self.writer.set_log_start(end);
+                self.writer.skip_unreadable_log(end);
                 Ok(Phase::Compacting { freed_offset: start })
             }
         }

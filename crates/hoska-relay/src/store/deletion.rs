@@ -5,10 +5,12 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
 use hoska_wire::{Class, Digest, Envelope, Epoch, RelayId, ShortId, Topic};
 
-use super::record::Records;
-use super::schema::{self, Bucket, EventRow, Horizon, IdEntry};
+use super::expiry_log::is_expiry_record;
+use super::record::{Location, Records};
+use super::schema::{self, Bucket, EventRow, IdEntry};
 use super::{EventCursor, StoreWriter, record};
 use crate::storage::Result;
 
@@ -87,24 +89,17 @@ impl StoreWriter {
         }
         let message_count = u32::try_from(message_count).unwrap_or(u32::MAX);
         self.raise_expired_count(topic, epoch, message_count)?;
-        let key = schema::encode_horizon_key(topic);
-        let horizon: Horizon = self.get_row(&key)?;
-        if horizon.own <= epoch {
-            self.put_row(key, &Horizon { own: epoch + 1, ..horizon });
-        }
-        Ok(())
+        self.change_horizon(topic, |horizon| horizon.own = horizon.own.max(epoch + 1))
     }
 
     /// Records the horizon that `relay` claims.
     pub fn add_horizon_claim(&mut self, topic: &Topic, relay: RelayId, epoch: Epoch) -> Result<()> {
-        let key = schema::encode_horizon_key(topic);
-        let mut horizon: Horizon = self.get_row(&key)?;
-        horizon.claims.retain(|(_, claimant)| *claimant != relay);
-        horizon.claims.push((epoch, relay));
-        horizon.claims.sort_by_key(|(epoch, _)| Reverse(*epoch));
-        horizon.claims.truncate(2);
-        self.put_row(key, &horizon);
-        Ok(())
+        self.change_horizon(topic, |horizon| {
+            horizon.claims.retain(|(_, claimant)| *claimant != relay);
+            horizon.claims.push((epoch, relay));
+            horizon.claims.sort_by_key(|(epoch, _)| Reverse(*epoch));
+            horizon.claims.truncate(2);
+        })
     }
 
     /// Returns the bytes of the log that compaction could free.
@@ -121,13 +116,13 @@ impl StoreWriter {
         if self.list_unread_ranges()?.first().is_some_and(|range| range.start < end) {
             return Ok(Compaction::Unindexed);
         }
-        for (location, bytes) in intact {
-            if let Ok(envelope) = Envelope::parse(bytes)
+        for (location, bytes) in &intact {
+            if let Ok(envelope) = Envelope::parse(bytes.clone())
                 && let topic = envelope.topic()
                 && let Some(IdEntry { bucket, position, .. }) =
                     self.find_entry(&topic, envelope.id())?
                 && let Some(row) = self.find_event(EventCursor { topic, bucket, position })?
-                && row.location == location
+                && row.location == *location
             {
                 self.stage_event(&envelope)?;
             }
@@ -135,13 +130,25 @@ impl StoreWriter {
         if has_read_error {
             return Ok(Compaction::Unreadable { end });
         }
-        self.set_log_start(end);
+        self.release_log(&intact, end);
         Ok(Compaction::Advanced)
     }
 
-    /// Stages the release of the log before `offset`, to which no row may refer.
-    pub fn set_log_start(&mut self, offset: u64) {
-        self.staged_checkpoint.log_start = offset;
+    /// Stages the release of the log before `end`, to which no row may refer.
+    pub fn skip_unreadable_log(&mut self, end: u64) {
+        let start = self.staged_checkpoint.log_start;
+        self.release_log(
+            &record::read_records(&*self.store.storage, start, end - start).intact,
+            end,
+        );
+    }
+
+    /// `records` are those between the start of the log and `end`.
+    fn release_log(&mut self, records: &[(Location, Bytes)], end: u64) {
+        for (_, payload) in records.iter().filter(|(_, payload)| is_expiry_record(payload)) {
+            self.stage_record(payload);
+        }
+        self.staged_checkpoint.log_start = end;
         self.stage_checkpoint();
     }
 

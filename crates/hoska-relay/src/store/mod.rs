@@ -3,6 +3,7 @@
 mod damage;
 mod deletion;
 mod envelopes;
+mod expiry_log;
 mod listing;
 mod record;
 mod row;
@@ -157,8 +158,7 @@ impl Store {
 
     /// Returns the epoch below which messages of `topic` have expired, here or at two other relays.
     pub fn get_horizon(&self, topic: &Topic) -> Result<Epoch> {
-        let Horizon { own, claims } = self.get_row(&schema::encode_horizon_key(topic))?;
-        Ok(claims.get(1).map_or(own, |(claim, _)| own.max(*claim)))
+        Ok(self.get_row::<Horizon>(&schema::encode_horizon_key(topic))?.get_epoch())
     }
 
     /// Returns the epoch below which this store has deleted messages of `topic`.

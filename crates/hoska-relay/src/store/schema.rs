@@ -91,6 +91,12 @@ pub(super) struct Horizon {
     pub claims: Vec<(Epoch, RelayId)>,
 }
 
+impl Horizon {
+    pub fn get_epoch(&self) -> Epoch {
+        self.claims.get(1).map_or(self.own, |(claim, _)| self.own.max(*claim))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct EventRow {
     pub id: EventId,

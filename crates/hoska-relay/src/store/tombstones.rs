@@ -4,6 +4,7 @@ use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Epoch, EventId, Fingerprint, ShortId, Topic};
 
+use super::expiry_log::ExpiryEntry;
 use super::schema::{self, TombstoneSummary};
 use super::{Store, StoreWriter};
 use crate::storage::Result;
@@ -55,9 +56,17 @@ impl Store {
 impl StoreWriter {
     /// Stages `tombstone` unless it is known: an event can be uploaded again and expire twice.
     pub fn add_tombstone(&mut self, topic: &Topic, tombstone: Tombstone) -> Result<()> {
+        if self.index_tombstone(topic, tombstone)? {
+            self.stage_expiry_entry(topic, ExpiryEntry::Tombstone(tombstone));
+        }
+        Ok(())
+    }
+
+    /// Returns true if `tombstone` is new.
+    pub(super) fn index_tombstone(&mut self, topic: &Topic, tombstone: Tombstone) -> Result<bool> {
         let key = schema::encode_tombstone_key(topic, tombstone);
         if self.get_row::<bool>(&key)? {
-            return Ok(());
+            return Ok(false);
         }
         self.put_row(key, &true);
         for epoch in [None, Some(tombstone.epoch)] {
@@ -68,10 +77,10 @@ impl StoreWriter {
                 summary.message_count.saturating_add(u32::from(!tombstone.is_chunk));
             self.put_row(key, &summary);
             if let Some(epoch) = epoch {
-                self.raise_expired_count(topic, epoch, summary.message_count)?;
+                self.index_expired_count(topic, epoch, summary.message_count)?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Lists `epoch` as expired with at least `message_count` messages.
@@ -81,10 +90,24 @@ impl StoreWriter {
         epoch: Epoch,
         message_count: u32,
     ) -> Result<()> {
-        let key = schema::encode_expired_key(topic, epoch);
-        if self.find_row::<u32>(&key)? < Some(message_count) {
-            self.put_row(key, &message_count);
+        if self.index_expired_count(topic, epoch, message_count)? {
+            self.stage_expiry_entry(topic, ExpiryEntry::MessageCount { epoch, message_count });
         }
         Ok(())
+    }
+
+    /// Returns true if `message_count` is higher than the known count.
+    pub(super) fn index_expired_count(
+        &mut self,
+        topic: &Topic,
+        epoch: Epoch,
+        message_count: u32,
+    ) -> Result<bool> {
+        let key = schema::encode_expired_key(topic, epoch);
+        let is_higher = self.find_row::<u32>(&key)? < Some(message_count);
+        if is_higher {
+            self.put_row(key, &message_count);
+        }
+        Ok(is_higher)
     }
 }

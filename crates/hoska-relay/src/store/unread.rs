@@ -26,13 +26,20 @@ impl StoreWriter {
 
     /// Returns the intact events of `range`, which the caller must stage in the same commit. That
     /// commit forgets the range if all of it was readable.
-    pub fn read_range_again(&mut self, range: UnreadRange) -> Vec<Envelope> {
+    pub fn read_range_again(&mut self, range: UnreadRange) -> Result<Vec<Envelope>> {
         let records =
             record::read_records(&*self.store.storage, range.start, range.end - range.start);
         if !records.has_read_error {
             self.remove_unread_range(range);
+            for (location, payload) in &records.intact {
+                self.recover_expiry_record(*location, payload)?;
+            }
         }
-        records.intact.into_iter().filter_map(|(_, bytes)| Envelope::parse(bytes).ok()).collect()
+        Ok(records
+            .intact
+            .into_iter()
+            .filter_map(|(_, bytes)| Envelope::parse(bytes).ok())
+            .collect())
     }
 
     /// Gives up the ranges that have been unreadable since before `cutoff`.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use hoska_wire::{Class, Digest, Envelope, EventId, Topic, codec};
 use serde::Serialize;
 
+use super::expiry_log::ExpiryEntry;
 use super::record::{self, Location, Records};
 use super::row::Row;
 use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
@@ -22,6 +23,7 @@ pub(crate) struct StoreWriter {
     /// The next checkpoint, except for its `log_length`.
     pub(super) staged_checkpoint: Checkpoint,
     staged_records: Vec<u8>,
+    pub(super) staged_expiries: BTreeMap<Topic, Vec<ExpiryEntry>>,
     /// `None` removes a row.
     staged_rows: BTreeMap<Vec<u8>, Option<Bytes>>,
     /// What the next commit adds to [`Store::get_live_digest`].
@@ -46,6 +48,7 @@ impl StoreWriter {
             checkpoint,
             staged_checkpoint: checkpoint,
             staged_records,
+            staged_expiries: BTreeMap::new(),
             staged_rows,
             staged_digest_changes,
         };
@@ -57,6 +60,7 @@ impl StoreWriter {
                 writer.add_unread_range(start..end);
             }
             for (location, bytes) in intact {
+                writer.recover_expiry_record(location, &bytes)?;
                 if let Ok(envelope) = Envelope::parse(bytes) {
                     writer.stage_rows(&envelope, location)?;
                 }
@@ -133,15 +137,18 @@ impl StoreWriter {
     /// Adds an event to the next commit, and returns its position in its bucket. If it is stored
     /// already, this copy replaces the old one.
     pub fn stage_event(&mut self, envelope: &Envelope) -> Result<u64> {
-        let log_length = self.checkpoint.log_length;
-        let location =
-            record::append_record(&mut self.staged_records, log_length, envelope.bytes());
+        let location = self.stage_record(envelope.bytes());
         self.stage_rows(envelope, location)
+    }
+
+    pub(super) fn stage_record(&mut self, payload: &[u8]) -> Location {
+        record::append_record(&mut self.staged_records, self.checkpoint.log_length, payload)
     }
 
     /// Makes the staged events durable, and then all staged changes visible. On an error they are
     /// discarded. Returns what they add to [`Store::get_live_digest`].
     pub fn commit(&mut self) -> Result<BTreeMap<Topic, Digest>> {
+        self.stage_expiry_records();
         let digest_changes = std::mem::take(&mut self.staged_digest_changes);
         let records = std::mem::take(&mut self.staged_records);
         if self.staged_rows.is_empty() {

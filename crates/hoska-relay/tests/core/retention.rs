@@ -206,6 +206,31 @@ fn empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice() {
 }
 
 #[test]
+fn tombstones_survive_compactions_and_the_loss_of_every_index() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    for _ in 0..2 {
+        save_epoch(&mut cluster, &mut group);
+        advance_days(&mut cluster, 32);
+    }
+    let query = Query::ListExpired { first: 0 };
+    let expected = cluster.run_query(0, group.topic, Holder::Any, query.clone()).answer.clone();
+    for is_copied in [false, true] {
+        for relay in (0..3).filter(|_| is_copied) {
+            cluster.restart_with_storage(relay, MemoryStorage::default());
+            cluster.run_seconds(3);
+        }
+        (0..3).for_each(|relay| cluster.kill_relay(relay));
+        cluster.nodes.iter().for_each(|node| node.storage.clear_index().unwrap());
+        (0..3).for_each(|relay| cluster.restart_relay(relay));
+        cluster.run_seconds(3);
+        assert_eq!(list_expired(&mut cluster, 0, &group), (3, vec![(1, 101), (2, 101)]));
+        assert_eq!(cluster.run_query(0, group.topic, Holder::Any, query.clone()).answer, expected);
+    }
+}
+
+#[test]
 fn late_message_that_a_sweep_moves_is_offered_to_the_home_that_lacks_it() {
     let mut cluster = Cluster::start(4);
     let mut group = cluster.create_group(1);
