@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use hoska_wire::tcp::resolve_address;
 use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -59,8 +60,12 @@ pub(crate) enum AdminRequest {
 pub(crate) enum AdminResponse {
     Unauthorized,
     Status(RelayStatus),
-    DirectoryConflict { version: u64 },
+    DirectoryConflict {
+        version: u64,
+    },
     Directory(SignedDirectory),
+    /// The credential has too many requests in progress.
+    Overloaded,
 }
 
 /// A failed request to a relay.
@@ -90,7 +95,7 @@ pub enum AdminError {
     },
 }
 
-/// Returns the status of `relay`. Times out after a few seconds.
+/// Returns the status of `relay`. Times out a few seconds after the lookup of its name.
 pub async fn get_status(network: &Network, relay: &RelayEntry) -> Result<RelayStatus, AdminError> {
     send_request(network, relay, AdminRequest::Status, AdminResponse::into_status).await
 }
@@ -134,18 +139,27 @@ async fn send_request<T>(
     let is_status = matches!(request, AdminRequest::Status);
     let timeout = if is_status { STATUS_TIMEOUT } else { PUBLISH_TIMEOUT };
     let exchange = async {
-        let mut stream = connect_to_relay(relay, ADMIN_PROTOCOL, &network.credential.key).await?;
+        let mut stream =
+            connect_to_relay(relay, ADMIN_PROTOCOL, &network.credential.key, timeout).await?;
         stream.write_all(&network.credential.signature.0).await?;
         write_frame(&mut stream, &request).await?;
         read_frame(&mut stream).await
     };
-    let result = tokio::time::timeout(timeout, exchange).await;
+    // One silent name server takes longer than `timeout`. The connection then uses the cached answer.
+    let result = match resolve_address(&relay.address).await {
+        Ok(_) => tokio::time::timeout(timeout, exchange).await,
+        Err(error) => Ok(Err(error)),
+    };
     let address = relay.address.clone();
     match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(AdminResponse::DirectoryConflict { version }) => {
             Err(AdminError::DirectoryConflict { address, version })
         }
         Ok(AdminResponse::Unauthorized) => Err(AdminError::Unauthorized { address }),
+        Ok(AdminResponse::Overloaded) => {
+            let source = io::Error::other("the credential has too many requests in progress");
+            Err(AdminError::Unreachable { address, source })
+        }
         Ok(response) => extract_result(response).ok_or_else(|| {
             let source = io::Error::other("the response does not match the request");
             AdminError::Unreachable { address, source }

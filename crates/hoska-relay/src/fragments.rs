@@ -4,10 +4,13 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
+use hoska_wire::Class;
 use hoska_wire::envelope::MAX_ENVELOPE_LENGTH;
 use hoska_wire::fragment::{Fragment, Manifest};
 use hoska_wire::signature::PublicKey;
 use parking_lot::Mutex;
+
+use crate::protocol::peek_class;
 
 const MAX_UPLOAD_MEMORY: usize = 64 << 20;
 const MAX_UPLOAD_MEMORY_PER_CREDENTIAL: usize = 8 << 20;
@@ -50,6 +53,10 @@ impl FragmentCache {
     /// Returns as much of an upload as has arrived.
     pub fn get_upload(&self, key: UploadKey) -> Bytes {
         Bytes::copy_from_slice(self.uploads.lock().get(key))
+    }
+
+    pub fn peek_upload_class(&self, key: UploadKey) -> Class {
+        peek_class(self.uploads.lock().get(key))
     }
 
     pub fn get_complete_upload(&self, key @ (_, manifest): UploadKey) -> Option<Bytes> {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
+use hoska_wire::envelope::Preamble;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::placement::Partition;
@@ -124,6 +125,8 @@ pub(crate) struct CopyReport {
     /// The partitions with unconfirmed events from before that request, or whose copying was
     /// interrupted or is overdue. The part of the scan that remains does not count.
     pub pending: PartitionSet,
+    /// True while the sender cannot read a part of its log, which may have events of any partition.
+    pub has_unread_range: bool,
 }
 
 /// What an edge needs to know to choose among holders.
@@ -231,6 +234,11 @@ pub(crate) enum PullResponse {
     Events { envelopes: EnvelopeBatch, searched_count: u32 },
     ExpiredEpochs(Vec<ExpiredEpoch>),
     Tombstones(Vec<Tombstone>),
+}
+
+/// Returns the class that `encoding` claims without hashing it, or the lowest if it is malformed.
+pub(crate) fn peek_class(encoding: &[u8]) -> Class {
+    Preamble::parse(EventId([0; 32]), encoding).map_or(Class::Bulk, |preamble| preamble.class)
 }
 
 /// Parses the events of a publish, which must belong to one topic.

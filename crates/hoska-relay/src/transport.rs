@@ -1,6 +1,7 @@
 //! Outgoing TLS connections, and single frames on an asynchronous stream.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::signature::SigningKey;
@@ -9,19 +10,22 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-/// Opens a connection to `relay` for the ALPN name `protocol`.
+/// Opens a connection to `relay` for the ALPN name `protocol`. The TCP and TLS handshakes each take
+/// a round trip, and each has `handshake_timeout`.
 pub(crate) async fn connect_to_relay(
     relay: &RelayEntry,
     protocol: &[u8],
     client_key: &SigningKey,
+    handshake_timeout: Duration,
 ) -> io::Result<TlsStream<TcpStream>> {
-    let socket = tcp::connect(&relay.address).await?;
+    let socket = timeout(handshake_timeout, tcp::connect(&relay.address)).await??;
     let connector =
         TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
-    connector.connect(tls::get_server_name(), socket).await
+    timeout(handshake_timeout, connector.connect(tls::get_server_name(), socket)).await?
 }
 
 pub(crate) async fn write_frame(

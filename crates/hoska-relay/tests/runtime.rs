@@ -25,7 +25,7 @@ use support::{Group, WRAP_HINT, list_ids};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 struct Cluster {
     operator: Operator,
@@ -400,5 +400,28 @@ async fn second_relay_on_one_store_is_refused() {
         matches!(error, ServeError::Storage(_)) && error.to_string().contains("in use"),
         "{error}"
     );
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn unfinished_operator_requests_of_a_credential_are_limited_and_block_no_other() {
+    let cluster = Cluster::start().await;
+    let (network, relay) =
+        (cluster.operator.issue_credential(), &cluster.operator.directory().relays[0]);
+    let config = tls::build_client_config_for(b"hoska-admin/2", &network.credential.key, relay.id);
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        let socket = TcpStream::connect(&relay.address).await.unwrap();
+        let connection = TlsConnector::from(config.clone()).connect(tls::get_server_name(), socket);
+        let mut stream = connection.await.unwrap();
+        stream.write_all(&network.credential.signature.0).await.unwrap();
+        stream.flush().await.unwrap();
+        streams.push(stream);
+    }
+    let error = admin::get_status(&network, relay).await.unwrap_err();
+    assert!(error.to_string().contains("too many requests"), "{error}");
+    wait_until_ready(&cluster.operator).await;
+    drop(streams);
+    wait_for_status(&network, relay, |_| true).await;
     cluster.stop().await;
 }

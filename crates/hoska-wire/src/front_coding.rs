@@ -58,6 +58,11 @@ impl EnvelopeBatch {
         Some(suffix)
     }
 
+    /// Returns the encoding of the first envelope, which is empty if there is none.
+    pub fn get_first(&self) -> &[u8] {
+        self.0.first().map_or(&[], |envelope| &envelope.suffix)
+    }
+
     /// Restores the envelopes' encodings.
     pub fn expand(&self) -> Result<Vec<Bytes>, FrontCodingError> {
         if self.0.len() > MAX_BATCH_LENGTH {

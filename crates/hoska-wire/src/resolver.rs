@@ -56,7 +56,7 @@ impl Host {
 }
 
 /// Returns the socket addresses of `address`, which has the form `host:port`.
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(literal) = address.parse() {
         return Ok(vec![literal]);
     }

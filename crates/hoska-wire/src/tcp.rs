@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::resolver::resolve_address;
+pub use crate::resolver::resolve_address;
 
 /// The Connection Attempt Delay of RFC 8305, section 5.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);

@@ -151,7 +151,12 @@ impl Holder {
             self.pull_control_history(topic)?;
         }
         if self.ingest.requested_ids.insert(dependency) {
-            self.pull_events(topic, &missing, Purpose::Dependencies)?;
+            self.pull_events(
+                self.list_linked_homes(&topic),
+                topic,
+                &missing,
+                Purpose::Dependencies,
+            )?;
         }
         self.respond_to_publish(publish.request, Err(Refusal::MissingDependencies(missing)));
         if self.ingest.parked_cost < MAX_PARKED_COST {

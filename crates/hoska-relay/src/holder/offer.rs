@@ -136,13 +136,18 @@ impl Offers {
     }
 
     /// Returns the peer's report if it has changed.
-    fn update_report(&mut self, directory_version: u64) -> Option<CopyReport> {
+    fn update_report(
+        &mut self,
+        directory_version: u64,
+        has_unread_range: bool,
+    ) -> Option<CopyReport> {
         let report = CopyReport {
             request_id: self.request_id?,
             scan: ScanProgress { directory_version, next_partition: self.scanned_partitions },
             pending: collect_partitions(&self.awaited_changes)
                 | self.awaited_outstanding
                 | self.awaited_scan,
+            has_unread_range,
         };
         (self.last_report.replace(report) != Some(report)).then_some(report)
     }
@@ -355,6 +360,14 @@ impl Holder {
         self.offer_changes_to(id)
     }
 
+    /// Withdraws from every report the partitions with changes that its peer has not confirmed.
+    pub(super) fn await_all_changes(&mut self) {
+        for id in self.list_peer_ids() {
+            self.peers.entry(id).and_modify(|offers| offers.await_changes(PartitionSet::ALL));
+            self.send_copy_report(id);
+        }
+    }
+
     /// Tells the peers whose copying lags that they are behind. Runs once per maintenance interval.
     pub(super) fn report_overdue_offers(&mut self) {
         for id in self.list_peer_ids() {
@@ -371,7 +384,8 @@ impl Holder {
 
     fn send_copy_report(&mut self, id: RelayId) {
         if let Some(offers) = self.peers.get_mut(&id)
-            && let Some(report) = offers.update_report(self.topology.directory().version)
+            && let Some(report) = offers
+                .update_report(self.topology.directory().version, self.progress.has_unread_range)
         {
             let peer = offers.peer;
             self.send_frame(peer, PeerFrame::CopyReport(report));

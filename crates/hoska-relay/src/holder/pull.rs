@@ -141,15 +141,15 @@ impl Pull {
 }
 
 impl Holder {
-    /// Asks the other homes for events.
+    /// Asks each of `peers` for events.
     pub(super) fn pull_events(
         &mut self,
+        peers: Vec<Peer>,
         topic: Topic,
         ids: &[EventId],
         purpose: Purpose,
     ) -> Result<()> {
-        let mut peers = self.list_linked_homes(&topic).into_iter();
-        peers.try_for_each(|peer| {
+        peers.into_iter().try_for_each(|peer| {
             self.try_start_pull(peer, topic, purpose, PullWork::for_events(ids))
         })
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hoska_wire::{EventId, Topic};
 
 use super::Holder;
+use super::offer::Offers;
 use super::pull::Purpose;
 use crate::endpoint::Time;
 use crate::message::{Message, ReadJob};
@@ -63,7 +64,8 @@ impl Holder {
 
     /// Reads the next part of the log that recovery could not, and stages what the index lacks of it.
     pub(super) fn recover_unread_range(&mut self, now: Time) -> Result<()> {
-        if now < self.repairs.next_unread_time || self.is_full() {
+        // A full relay takes the space from its reserve, because compaction stops at that part.
+        if now < self.repairs.next_unread_time || !self.writer.has_index_space()? {
             return Ok(());
         }
         let (ranges, repairs) = (self.writer.list_unread_ranges()?, &mut self.repairs);
@@ -89,7 +91,7 @@ impl Holder {
         let mut requested_ids = std::mem::take(&mut self.repairs.missing_wraps);
         // An unread part of the log may have any number of events.
         let mut damaged_count = self.writer.list_unread_ranges()?.len() as i64;
-        self.progress.has_unread_range = damaged_count > 0;
+        let has_unread_range = damaged_count > 0;
         for (topic, id) in damaged.list_events() {
             let has_expired = self.writer.find_entry(&topic, id)?.is_none();
             if has_expired {
@@ -102,7 +104,18 @@ impl Holder {
         }
         self.context.metrics.damaged_events.set(damaged_count);
         for (topic, ids) in requested_ids {
-            self.pull_events(topic, &Vec::from_iter(ids), Purpose::Repair)?;
+            // The other copy of a saved event may be on any stand-in or former home.
+            let peers = if self.writer.store().damaged.contains_topic(topic) {
+                self.peers.values().map(Offers::peer).collect()
+            } else {
+                self.list_linked_homes(&topic)
+            };
+            self.pull_events(peers, topic, &Vec::from_iter(ids), Purpose::Repair)?;
+        }
+        if std::mem::replace(&mut self.progress.has_unread_range, has_unread_range)
+            != has_unread_range
+        {
+            self.await_all_changes();
         }
         Ok(())
     }

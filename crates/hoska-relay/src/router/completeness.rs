@@ -51,11 +51,14 @@ struct Source {
     /// event may have been on a disk that this relay has lost, so no further relay can replace this
     /// one, even after the end of the link.
     required: PartitionSet,
+    /// Those of `copied` that were current while the relay could read its whole log. The others may
+    /// lack a saved event, but nothing more can be copied, so they do not delay readiness.
+    verified: PartitionSet,
 }
 
 impl Source {
     fn apply_report(&mut self, homes: PartitionSet, directory_version: u64) {
-        let Some(CopyReport { scan, pending, .. }) = self.report else { return };
+        let Some(CopyReport { scan, pending, has_unread_range, .. }) = self.report else { return };
         if scan.directory_version == directory_version {
             let scanned = (0..scan.next_partition.min(PARTITION_COUNT)).collect();
             self.scanned = (self.scanned | scanned) & homes;
@@ -63,6 +66,9 @@ impl Source {
         self.current = self.scanned - pending;
         self.copied = self.copied | self.current;
         self.required = self.required - self.current;
+        if !has_unread_range {
+            self.verified = self.verified | self.current;
+        }
     }
 }
 
@@ -129,8 +135,10 @@ impl Router {
         completeness.established = completeness.established & homes;
         completeness.links_expected_until = now + LINK_TIMEOUT;
         completeness.sources.retain(|id, source| {
-            let Source { scanned, current, copied, required, .. } = source;
-            [scanned, current, copied, required].into_iter().for_each(|set| *set = *set & homes);
+            let Source { scanned, current, copied, required, verified, .. } = source;
+            [scanned, current, copied, required, verified]
+                .into_iter()
+                .for_each(|set| *set = *set & homes);
             if self.peers.contains_key(id) {
                 source.required = homes - source.copied;
                 source.apply_report(homes, directory.version);
@@ -144,6 +152,8 @@ impl Router {
         let Completeness { homes, established, links_expected_until, .. } = self.completeness;
         // The partitions that lack the evidence of one relay, of two, and of one that is required.
         let [mut lack_one, mut lack_two, mut lack_required] = [PartitionSet::default(); 3];
+        // The same where a relay with an unread range counts as absent.
+        let [mut unverified_once, mut unverified] = [PartitionSet::default(); 2];
         let (mut lack_heard, mut lacking) = (PartitionSet::default(), Vec::new());
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
         for id in relays.filter(|id| *id != self.context.id) {
@@ -153,6 +163,11 @@ impl Router {
             let required = source.map(|source| source.required).unwrap_or_default();
             (lack_one, lack_two) = (lack_one | missing, lack_two | (lack_one & missing));
             lack_required = lack_required | required;
+            let report = source.and_then(|source| source.report);
+            let unread = if report.is_some_and(|it| it.has_unread_range) { homes } else { missing };
+            let never_verified = source.map(|it| it.copied - it.verified).unwrap_or_default();
+            unverified = unverified | (unverified_once & unread) | never_verified;
+            unverified_once = unverified_once | unread;
             if heard_source.is_some() {
                 lack_heard = lack_heard | missing;
             }
@@ -170,7 +185,7 @@ impl Router {
         let complete = stored - lack_required - lack_two - (lack_one - dispensable);
         let established = established | complete;
         let caught_up = (established & stored) - lack_required - lack_heard;
-        self.set_state(HolderState { complete, ..self.state });
+        self.set_state(HolderState { complete: complete - unverified, ..self.state });
         self.completeness.established = established;
         self.completeness.caught_up = caught_up;
 

@@ -157,10 +157,14 @@ impl Router {
             last_sent: now,
         });
         self.greet_if_known(connection);
+        // A new relay shows its directory at once, so idle strangers must not keep it out.
         let unknown =
             self.links.iter_mut().filter(|(_, link)| !link.is_known() && !link.is_closing());
-        if unknown.count() > MAX_UNKNOWN_LINKS {
-            self.begin_close(connection, "too many links are not admitted");
+        let unknown = Vec::from_iter(unknown.map(|(key, link)| (link.last_received, key)));
+        if unknown.len() > MAX_UNKNOWN_LINKS
+            && let Some((_, oldest)) = unknown.into_iter().min()
+        {
+            self.begin_close(oldest, "too many links are not admitted");
         }
         connection
     }

@@ -25,6 +25,7 @@ use super::dispatch::Mailboxes;
 use super::event_loop::Command;
 use super::handshake_queue::{HandshakeQueue, Permit};
 use super::handshake_table::{HandshakeId, HandshakeTable};
+use super::operator::OperatorRequests;
 use super::stream::TlsStream;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
@@ -37,6 +38,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The most handshakes that wait or run. A further connection replaces one, or is closed at once.
 const MAX_HANDSHAKE_COUNT: usize = 16_384;
 const LISTEN_QUEUE_LENGTH: i32 = 16_384;
+/// For each of a dial's two round trips.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -81,6 +83,7 @@ struct ListenerState {
     queue: HandshakeQueue,
     handshakes: Mutex<HandshakeTable>,
     device_count: AtomicUsize,
+    operator_requests: OperatorRequests,
 }
 
 #[derive(Clone)]
@@ -97,6 +100,7 @@ impl Connector {
             queue: HandshakeQueue::new(self.context.shard_count),
             handshakes: Mutex::default(),
             device_count: AtomicUsize::new(0),
+            operator_requests: OperatorRequests::default(),
         });
         let max_count =
             MAX_HANDSHAKE_COUNT.min(self.context.limits.max_connections + RESERVED_HANDSHAKES);
@@ -173,7 +177,7 @@ impl Connector {
         let stream = permit.run_handshake(start.into_stream(state.config.clone())).await?;
         let protocol = stream.get_ref().1.alpn_protocol();
         if protocol == Some(ADMIN_PROTOCOL) {
-            return self.serve_operator(stream).await;
+            return self.serve_operator(stream, &state.operator_requests).await;
         }
         let is_relay = protocol == Some(PEER_PROTOCOL);
         let (socket, session) = stream.into_inner();
@@ -202,9 +206,9 @@ impl Connector {
             tokio::select! {
                 Some(Ok(id)) = dials.join_next() => drop(dialed.remove(&id)),
                 Some(id) = requests.recv() => if dialed.insert(id) {
-                    let dial = timeout(DIAL_TIMEOUT, self.clone().dial_relay(id));
+                    let dial = self.clone().dial_relay(id);
                     dials.spawn(async move {
-                        if let Ok(Err(error)) = dial.await {
+                        if let Err(error) = dial.await {
                             tracing::debug!(relay = %id, %error, "cannot connect");
                         }
                         id
@@ -218,7 +222,7 @@ impl Connector {
     async fn dial_relay(self, id: RelayId) -> io::Result<()> {
         let topology = self.mailboxes.topology.borrow().clone();
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
-        let stream = connect_to_relay(relay, PEER_PROTOCOL, &self.context.key).await;
+        let stream = connect_to_relay(relay, PEER_PROTOCOL, &self.context.key, DIAL_TIMEOUT).await;
         let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) = cause {
             self.report_incompatible_link(format_args!("another at {}", relay.address));

@@ -1,5 +1,6 @@
 //! What a relay does for its operator: status requests, directory files and the HTTP endpoints.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,8 +9,9 @@ use std::time::Duration;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
-use hoska_wire::signature::Signature;
+use hoska_wire::signature::{PublicKey, Signature};
 use hoska_wire::{SignedDirectory, tls};
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{interval, sleep, timeout};
@@ -27,18 +29,41 @@ use crate::transport::{read_frame, write_frame};
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Any credential may make requests, and each can buffer a frame in both directions.
+const MAX_REQUESTS_PER_CREDENTIAL: usize = 16;
+
+/// Each request in progress holds one reference of its credential's entry.
+#[derive(Default)]
+pub(super) struct OperatorRequests(Mutex<HashMap<PublicKey, Arc<()>>>);
+
+impl OperatorRequests {
+    fn acquire_permit(&self, credential: PublicKey) -> Option<Arc<()>> {
+        let mut permits = self.0.lock();
+        permits.retain(|_, permit| Arc::strong_count(permit) > 1);
+        let permit = permits.entry(credential).or_default();
+        (Arc::strong_count(permit) <= MAX_REQUESTS_PER_CREDENTIAL).then(|| permit.clone())
+    }
+}
 
 impl Connector {
-    pub async fn serve_operator(self, mut stream: TlsStream<TcpStream>) -> io::Result<()> {
+    pub async fn serve_operator(
+        self,
+        mut stream: TlsStream<TcpStream>,
+        requests: &OperatorRequests,
+    ) -> io::Result<()> {
         let mut credential_signature = Signature([0; 64]);
         stream.read_exact(&mut credential_signature.0).await?;
         let topology = self.mailboxes.topology.borrow().clone();
         let client_key = tls::get_peer_key(stream.get_ref().1);
-        if !client_key.is_some_and(|key| topology.is_authorized(&key, &credential_signature)) {
-            write_frame(&mut stream, &AdminResponse::Unauthorized).await?;
+        let credential =
+            client_key.filter(|key| topology.is_authorized(key, &credential_signature));
+        let Some(_permit) = credential.and_then(|key| requests.acquire_permit(key)) else {
+            let refusal =
+                credential.map_or(AdminResponse::Unauthorized, |_| AdminResponse::Overloaded);
+            write_frame(&mut stream, &refusal).await?;
             // Closing with unread input would reset the connection before the response is read.
             return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop);
-        }
+        };
         let response = match read_frame(&mut stream).await? {
             AdminRequest::Status => AdminResponse::Status(self.context.get_status()),
             AdminRequest::Publish(directory) => self.adopt_directory(directory).await,

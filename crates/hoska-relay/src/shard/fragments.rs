@@ -43,8 +43,9 @@ impl Shard {
             ((session.requests.client_key, manifest), session.requests.quota.lock());
         // A retry of a refused publish must not use up the quota that it waits for.
         let is_complete = self.context.fragments.get_complete_upload(key).is_some();
-        let is_copied =
-            !is_complete && source != self.context.id && quota.check_publish(now).is_ok();
+        let is_copied = !is_complete
+            && source != self.context.id
+            && quota.check_publish(Class::Bulk, now).is_ok();
         if is_copied {
             let length = MAX_ENVELOPE_LENGTH.min(manifest.length as usize);
             quota.bytes.consume(length, self.context.limits.publish_bytes_per_second, now);
@@ -66,7 +67,8 @@ impl Shard {
         now: Time,
     ) -> Result<(), Refusal> {
         let requests = &self.sessions.get(client.connection).ok_or(UNAVAILABLE)?.requests;
-        requests.quota.lock().check_publish(now)?;
+        let class = self.context.fragments.peek_upload_class((requests.client_key, manifest));
+        requests.quota.lock().check_publish(class, now)?;
         let encoding = self.context.fragments.get_complete_upload((requests.client_key, manifest));
         let envelopes = [encoding.ok_or(UNAVAILABLE)?].into_iter().collect();
         let kind = PublishKind::Events { is_repair };

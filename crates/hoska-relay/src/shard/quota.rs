@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hoska_wire::Class;
 use hoska_wire::frame::Refusal;
 use hoska_wire::signature::PublicKey;
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use crate::refusal::OVERLOADED;
 
 /// The most cost of one credential's publishes that have no outcome yet.
 const MAX_PUBLISH_COST: usize = 16 << 20;
+const MAX_PRIORITY_PUBLISH_COST: usize = 20 << 20;
+const PRIORITY_CREDIT: Duration = Duration::from_secs(2);
 
 /// A credential may have this many subscriptions for each connection that it is allowed, and at
 /// least those of a device with an edge, a standby and listeners at their limits.
@@ -65,9 +68,17 @@ impl Quota {
         Ok(())
     }
 
-    pub fn check_publish(&self, now: Time) -> Result<(), Refusal> {
-        check_delay(self.events.get_delay(now).max(self.bytes.get_delay(now)))?;
-        if self.publish_cost > MAX_PUBLISH_COST { Err(OVERLOADED) } else { Ok(()) }
+    /// Control and urgent events may borrow from later quota, which the other classes then wait for.
+    /// A sender that misstates its class gains only that burst.
+    pub fn check_publish(&self, class: Class, now: Time) -> Result<(), Refusal> {
+        let (credit, max_cost) = match class {
+            Class::Control | Class::Urgent => (PRIORITY_CREDIT, MAX_PRIORITY_PUBLISH_COST),
+            Class::Message | Class::Bulk => (Duration::ZERO, MAX_PUBLISH_COST),
+        };
+        check_delay(
+            self.events.get_delay(now).max(self.bytes.get_delay(now)).saturating_sub(credit),
+        )?;
+        if self.publish_cost > max_cost { Err(OVERLOADED) } else { Ok(()) }
     }
 }
 

@@ -17,7 +17,7 @@ use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
 use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
-use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish};
+use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish, peek_class};
 use crate::refusal::UNAVAILABLE;
 
 /// The longest incomplete frame before a device is authorized.
@@ -285,7 +285,7 @@ impl Shard {
             return Err(to_limit_error("publish", length, MAX_PUBLISH_LENGTH));
         }
         let mut quota = requests.quota.lock();
-        quota.check_publish(now)?;
+        quota.check_publish(peek_class(envelopes.get_first()), now)?;
         let limits = &self.context.limits;
         quota.bytes.consume(length, limits.publish_bytes_per_second, now);
         let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;

@@ -245,3 +245,19 @@ fn holder_refuses_pages_beyond_what_its_link_has_queued() {
     assert_eq!(answered.len(), 7);
     assert!(refused.iter().all(|outcome| outcome.is_overloaded()));
 }
+
+#[test]
+fn chunks_that_exhaust_a_shared_quota_do_not_get_urgent_events_refused() {
+    let limits =
+        Limits { publish_bytes_per_second: 20_000.try_into().unwrap(), ..Limits::default() };
+    let mut cluster = Cluster::start_with_limits(3, limits);
+    let group = cluster.create_group(1);
+    let [uploader, sender] = [0; 2].map(|edge| cluster.connect_device(edge));
+    for _ in 0..10 {
+        cluster.devices[uploader].send_publish(&[group.create_event(Class::Bulk, 10_000)]);
+    }
+    cluster.run_steps(2);
+    let request = cluster.devices[sender].send_publish(&[group.create_event(Class::Urgent, 100)]);
+    assert!(cluster.wait_for_outcome(sender, request).is_saved());
+    assert!(cluster.devices[uploader].outcomes[9].is_overloaded());
+}

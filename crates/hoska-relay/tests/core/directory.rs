@@ -4,7 +4,7 @@ use hoska_relay::Limits;
 use hoska_wire::signature::PublicKey;
 use hoska_wire::{Directory, EventId};
 
-use crate::cluster::{Cluster, DeviceIndex};
+use crate::cluster::{Cluster, DeviceIndex, derive_key};
 use crate::support::Group;
 
 /// A device at relay 0 that publishes to, and follows, many groups.
@@ -236,4 +236,18 @@ fn link_passes_directories_after_a_publish_has_overtaken_its_transfer() {
         let versions = [0, 1].map(|index| cluster.get_status(index).directory_version);
         assert_eq!(versions[0], versions[1], "step_count {step_count}");
     }
+}
+
+#[test]
+fn idle_strangers_do_not_keep_a_new_relay_from_introducing_itself() {
+    let mut cluster = Cluster::start(1);
+    for step in 0..320 {
+        if step == 20 {
+            cluster.add_relays(1, Limits::default());
+        }
+        let relay = cluster.nodes[0].relay.as_mut().unwrap();
+        relay.open_link(derive_key(100).public_key(), cluster.now);
+        cluster.run_steps(1);
+    }
+    assert_eq!(cluster.get_status(0).directory_version, cluster.directory.version);
 }

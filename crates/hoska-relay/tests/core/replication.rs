@@ -144,6 +144,55 @@ fn part_of_the_log_that_recovery_cannot_read_is_indexed_later() {
 }
 
 #[test]
+fn empty_disk_is_not_complete_until_it_has_copied_what_a_peer_could_not_read() {
+    let (mut cluster, group) = start_with_one_copy();
+    let storage = cluster.nodes[0].storage.clone();
+    storage.clear_index().unwrap();
+    storage.fail_reads_at(storage.get_log_length() / 2);
+    cluster.restart_relay(0);
+    cluster.run_seconds(3);
+    let is_complete = |cluster: &mut Cluster| {
+        let holder = Holder::Exactly(cluster.get_id(1));
+        cluster.run_query(1, group.topic, holder, Query::Compare(Vec::new())).is_complete
+    };
+    assert!(cluster.get_status(1).is_ready, "the operator could not replace the failing disk");
+    storage.fail_reads_at(u64::MAX);
+    while cluster.get_status(1).event_count < 302 {
+        assert!(!is_complete(&mut cluster) || cluster.get_status(1).event_count == 302);
+    }
+    cluster.run_seconds(2);
+    assert!(is_complete(&mut cluster));
+}
+
+#[test]
+fn full_relay_reads_a_part_of_the_log_again() {
+    let (mut cluster, _) = start_with_one_copy();
+    let storage = cluster.nodes[0].storage.clone();
+    storage.clear_index().unwrap();
+    storage.fail_reads_at(0);
+    cluster.nodes[0].options.limits.max_stored_bytes = Some(1);
+    cluster.restart_relay(0);
+    cluster.run_seconds(3);
+    storage.fail_reads_at(u64::MAX);
+    cluster.wait_until("a peer has every event", |it| it.get_status(1).event_count == 302);
+}
+
+#[test]
+fn damaged_event_is_replaced_from_a_stand_in() {
+    let mut cluster = Cluster::start(5);
+    let group = cluster.create_group(1);
+    let (ranking, message) = (cluster.rank_relays(group.topic), [group.create_message()]);
+    ranking[1..3].iter().for_each(|&home| cluster.kill_relay(home));
+    cluster.run_seconds(2);
+    cluster.save_events(ranking[0], &[&group.control_events[..], &message].concat());
+    cluster.run_seconds(3);
+    let storage = cluster.nodes[ranking[0]].storage.clone();
+    storage.corrupt_log(storage.get_log_length() - 1);
+    cluster.run_seconds(5);
+    assert!(cluster.read_stored_ids(ranking[0], group.topic).contains(&message[0].id()));
+}
+
+#[test]
 fn unreadable_record_hides_no_other_and_returns_when_it_is_readable() {
     let (mut cluster, group) = start_with_one_copy();
     let storage = cluster.nodes[0].storage.clone();
