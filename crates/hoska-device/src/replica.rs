@@ -170,6 +170,15 @@ pub trait Replica {
     /// messages.
     fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error>;
 
+    /// Returns whether imports may have had a duplicate in an earlier epoch that has not expired on
+    /// relays, because it has never reached them.
+    fn has_unexpired_import(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+    ) -> Result<bool, Error>;
+
     /// Records how many messages each epoch had when a relay deleted them.
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
-use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, RelayFrame, RequestId};
+use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, Receipt, RelayFrame, RequestId};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::Query;
 use hoska_wire::{
@@ -15,7 +15,7 @@ use hoska_wire::{
 
 use crate::endpoint::{ConnectionKey, Time};
 use crate::fragments::UploadKey;
-use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::protocol::{CopyReport, PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
 use crate::topology::{ActiveStandIns, Topology};
@@ -86,6 +86,13 @@ pub(crate) enum RouterInput {
 
     // From the holder and the readers.
     Send(Peer, PeerFrame),
+    SendCopyReport(Peer, CopyReport),
+    /// A receipt for events that `homes` may lack.
+    StandInReceipt {
+        request: PeerRequest,
+        receipt: Receipt,
+        homes: Vec<Peer>,
+    },
     /// Like `Send`, and releases the cost of the read.
     ReadDone {
         peer: Peer,
@@ -193,7 +200,11 @@ impl ShardInput {
 }
 
 pub(crate) enum HolderInput {
-    Publish(PeerRequest, Vec<Bytes>),
+    Publish {
+        request: PeerRequest,
+        envelopes: Vec<Bytes>,
+        has_stand_in: bool,
+    },
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].
     ReadDigests(Vec<Topic>),

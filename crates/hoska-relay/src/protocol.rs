@@ -48,6 +48,8 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         class: Class,
         envelopes: EnvelopeBatch,
+        /// True if a stand-in's receipt may make the events saved.
+        has_stand_in: bool,
     },
     Query {
         request_id: PeerRequestId,
@@ -114,6 +116,8 @@ pub(crate) enum PeerFrame {
 
     /// Asks for the page of the directory that starts at this revocation.
     DirectoryRequest(u32),
+    /// Answers each `CopyReport` with [`CopyReport::stood_in`], once it applies to every later query.
+    CopyReportReceived,
 }
 
 /// How much of what the sender stores the receiver has confirmed to have copied.
@@ -125,6 +129,8 @@ pub(crate) struct CopyReport {
     /// The partitions with unconfirmed events from before that request, or whose copying was
     /// interrupted or is overdue. The part of the scan that remains does not count.
     pub pending: PartitionSet,
+    /// The partitions with unconfirmed events that the sender may have saved together with a stand-in.
+    pub stood_in: PartitionSet,
     /// True while the sender cannot read a part of its log, which may have events of any partition.
     pub has_unread_range: bool,
 }

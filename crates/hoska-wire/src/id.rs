@@ -132,6 +132,11 @@ impl EventId {
         ShortId(std::array::from_fn(|index| self.0[index]))
     }
 
+    /// Returns the ID that a holder lists in place of this one while its copy is damaged.
+    pub fn to_placeholder(&self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+
     /// Returns the lowest and highest IDs that start with `prefix`.
     pub fn bound_prefix(prefix: &[u8]) -> (Self, Self) {
         let pad = |filler| Self(std::array::from_fn(|index| *prefix.get(index).unwrap_or(&filler)));

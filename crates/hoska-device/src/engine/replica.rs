@@ -61,6 +61,15 @@ impl Replica for Engine {
         })
     }
 
+    fn has_unexpired_import(
+        &mut self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+    ) -> Result<bool, Error> {
+        self.transact(|transaction| transaction.has_unexpired_import(topic, class, epoch))
+    }
+
     fn filter_unlisted_epochs(
         &mut self,
         topic: Topic,

@@ -188,6 +188,10 @@ impl Replica for MemoryReplica {
         Ok(0)
     }
 
+    fn has_unexpired_import(&mut self, _: Topic, _: Class, _: Epoch) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     fn filter_unlisted_epochs(
         &mut self,
         _topic: Topic,

@@ -51,6 +51,7 @@ struct Publish {
     ids: Vec<EventId>,
     unstaged: VecDeque<Envelope>,
     is_backfill: bool,
+    has_stand_in: bool,
     cost: usize,
     expires_at: Time,
 }
@@ -68,7 +69,13 @@ impl Ingest {
 }
 
 impl Holder {
-    pub(super) fn ingest_publish(&mut self, request: PeerRequest, encodings: &[Bytes], now: Time) {
+    pub(super) fn ingest_publish(
+        &mut self,
+        request: PeerRequest,
+        encodings: &[Bytes],
+        has_stand_in: bool,
+        now: Time,
+    ) {
         let cost = get_publish_cost(encodings);
         self.send_to_router(RouterInput::Ingested { topic: request.topic, cost });
         let (topic, envelopes) = match parse_publish(encodings) {
@@ -82,6 +89,7 @@ impl Holder {
             request: PeerRequest { topic, ..request },
             ids: Receipt::list_covered_ids(&envelopes),
             is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
+            has_stand_in,
             unstaged: envelopes.into(),
             cost,
             expires_at: now + PARK_TIMEOUT,
@@ -141,11 +149,19 @@ impl Holder {
             self.ingest.missing_wraps_times.insert(topic, now);
         }
         let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
-        if !is_home || self.ingest.missing_wraps_times.contains_key(&topic) {
-            // Copying the keys to a stand-in takes time, and complete ones may be unreachable.
+        if !is_home
+            || self.ingest.missing_wraps_times.contains_key(&topic)
+            || self.writer.store().is_below_horizon(&topic, dependency)?
+        {
+            // Copying the keys to a stand-in takes time, complete ones may be unreachable, and only
+            // members have an expired parent.
             // Connected members have what they need, so they get what cannot be saved yet.
             let live = publish.unstaged.iter().filter(|event| event.header().class != Class::Bulk);
             self.staged_pushes.extend(live.cloned());
+        }
+        if publish.has_stand_in {
+            // The homes acknowledge this during the pulls, so the receipt need not wait for them.
+            self.report_standing_in(topic, false)?;
         }
         if !is_home {
             self.pull_control_history(topic)?;
@@ -184,11 +200,18 @@ impl Holder {
         Ok(missing)
     }
 
-    pub(super) fn acknowledge_publishes(&mut self) {
+    pub(super) fn acknowledge_publishes(&mut self) -> Result<()> {
         for publish in std::mem::take(&mut self.ingest.uncommitted) {
             let receipt = Receipt::sign(&self.context.key, &publish.ids);
-            self.respond_to_publish(publish.request, Ok(receipt));
+            let request @ PeerRequest { topic, .. } = publish.request;
+            if !publish.has_stand_in {
+                self.respond_to_publish(request, Ok(receipt));
+            } else {
+                let homes = self.report_standing_in(topic, true)?;
+                self.send_to_router(RouterInput::StandInReceipt { request, receipt, homes });
+            }
         }
+        Ok(())
     }
 
     /// Refuses every publish that may have lost staged events to a full disk. That includes the

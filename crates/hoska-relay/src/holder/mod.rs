@@ -109,8 +109,8 @@ impl Holder {
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            HolderInput::Publish(request, envelopes) => {
-                self.ingest_publish(request, &envelopes, now)
+            HolderInput::Publish { request, envelopes, has_stand_in } => {
+                self.ingest_publish(request, &envelopes, has_stand_in, now)
             }
             HolderInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
@@ -171,7 +171,7 @@ impl Holder {
             self.context.metrics.commits.inc();
         }
         self.report_size();
-        self.acknowledge_publishes();
+        self.acknowledge_publishes()?;
         self.send_digests()?;
         self.continue_committed_pulls()
     }
@@ -187,6 +187,7 @@ impl Holder {
             self.measure_free_space()?;
             self.expire_parked_publishes(now);
             self.report_overdue_offers();
+            self.report_copied_partitions();
             self.offer_changes()?;
             self.recover_unread_range(now)?;
             self.request_repairs()?;

@@ -14,7 +14,7 @@ use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Holder;
-use crate::message::Peer;
+use crate::message::{Peer, RouterInput};
 use crate::protocol::{
     CopyReport, Lane, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ScanProgress,
 };
@@ -71,6 +71,8 @@ pub(super) struct Offers {
     awaited_outstanding: PartitionSet,
     /// The partitions whose changes were dropped in favor of the scan.
     awaited_scan: PartitionSet,
+    /// See [`CopyReport::stood_in`].
+    stood_in: PartitionSet,
     /// The peer's last request for reports.
     request_id: Option<PeerRequestId>,
     last_report: Option<CopyReport>,
@@ -90,6 +92,7 @@ impl Offers {
             awaited_changes: BTreeSet::new(),
             awaited_outstanding: PartitionSet::default(),
             awaited_scan: PartitionSet::default(),
+            stood_in: PartitionSet::default(),
             request_id: None,
             last_report: None,
         }
@@ -147,9 +150,22 @@ impl Offers {
             pending: collect_partitions(&self.awaited_changes)
                 | self.awaited_outstanding
                 | self.awaited_scan,
+            stood_in: self.stood_in,
             has_unread_range,
         };
         (self.last_report.replace(report) != Some(report)).then_some(report)
+    }
+
+    /// Removes from `stood_in` the partitions of which the peer has copied all that it can.
+    fn update_stood_in(&mut self) {
+        if !self.stood_in.is_empty() {
+            let new_changes = self.changes.keys().filter(|change| change.bucket.is_some());
+            let outstanding = self.outstanding_changes.iter().map(|(change, _)| change);
+            let unconfirmed =
+                collect_partitions(new_changes.chain(outstanding).chain(&self.awaited_changes));
+            let unscanned: PartitionSet = (self.scanned_partitions..PARTITION_COUNT).collect();
+            self.stood_in = self.stood_in & (unconfirmed | unscanned);
+        }
     }
 
     fn add_topics(&mut self, topics: impl Iterator<Item = Topic>) {
@@ -340,7 +356,10 @@ impl Holder {
                 self.progress.mark_stale();
             }
         }
-        if (is_offer_due || !offers.awaited_changes.is_empty()) && !has_failures {
+        offers.update_stood_in();
+        if (is_offer_due || !offers.awaited_changes.is_empty() || !offers.stood_in.is_empty())
+            && !has_failures
+        {
             self.offer_changes_to(peer.id)?;
         }
         self.send_copy_report(peer.id);
@@ -358,6 +377,35 @@ impl Holder {
         offers.await_changes(PartitionSet::ALL);
         self.send_copy_report(id);
         self.offer_changes_to(id)
+    }
+
+    /// Tells the homes that may lack events of `topic` that this relay signs in their place, and returns those.
+    pub(super) fn report_standing_in(
+        &mut self,
+        topic: Topic,
+        is_committed: bool,
+    ) -> Result<Vec<Peer>> {
+        let mut homes = self.list_linked_homes(&topic);
+        homes.retain(|home| {
+            let offers =
+                self.peers.get_mut(&home.id).filter(|it| !is_committed || !it.is_confirmed(topic));
+            offers.map(|offers| offers.stood_in.insert(get_partition(&topic))).is_some()
+        });
+        for home in &homes {
+            self.send_copy_report(home.id);
+            self.offer_changes_to(home.id)?;
+        }
+        Ok(homes)
+    }
+
+    /// Ends the reports of [`Self::report_standing_in`] that no commit has followed.
+    pub(super) fn report_copied_partitions(&mut self) {
+        for id in self.list_peer_ids() {
+            if let Some(offers) = self.peers.get_mut(&id).filter(|it| !it.stood_in.is_empty()) {
+                offers.update_stood_in();
+                self.send_copy_report(id);
+            }
+        }
     }
 
     /// Withdraws from every report the partitions with changes that its peer has not confirmed.
@@ -388,7 +436,7 @@ impl Holder {
                 .update_report(self.topology.directory().version, self.progress.has_unread_range)
         {
             let peer = offers.peer;
-            self.send_frame(peer, PeerFrame::CopyReport(report));
+            self.send_to_router(RouterInput::SendCopyReport(peer, report));
         }
     }
 }

@@ -33,6 +33,9 @@ pub(super) struct Completeness {
     established: PartitionSet,
     /// Those of them of which every relay that is heard has nothing more.
     caught_up: PartitionSet,
+    /// The partitions whose answers are complete. It can change with every event, so peers are told
+    /// only of [`HolderState::complete`], which includes it.
+    pub verified: PartitionSet,
 }
 
 /// What this relay has copied from one other.
@@ -54,6 +57,8 @@ struct Source {
     /// Those of `copied` that were current while the relay could read its whole log. The others may
     /// lack a saved event, but nothing more can be copied, so they do not delay readiness.
     verified: PartitionSet,
+    /// That of the last report, whichever request it answers.
+    stood_in: PartitionSet,
 }
 
 impl Source {
@@ -80,6 +85,7 @@ impl Completeness {
             links_expected_until: now + LINK_TIMEOUT,
             established: PartitionSet::default(),
             caught_up: PartitionSet::default(),
+            verified: PartitionSet::default(),
         }
     }
 
@@ -96,7 +102,7 @@ impl Router {
             completeness.links_expected_until = now + LINK_TIMEOUT;
         }
         let source = completeness.sources.entry(peer.id).or_default();
-        source.scanned = PartitionSet::default();
+        (source.scanned, source.stood_in) = Default::default();
         source.required = completeness.homes - source.copied;
         self.request_copy_report(peer);
     }
@@ -118,12 +124,22 @@ impl Router {
         }
     }
 
+    pub(super) fn send_copy_report(&mut self, peer: Peer, report: CopyReport) {
+        if let Some(link) = peer.link.and_then(|connection| self.links.get_mut(connection)) {
+            link.sent_report_count += u64::from(!report.stood_in.is_empty());
+        }
+        self.send_frame(peer, PeerFrame::CopyReport(report));
+    }
+
     pub(super) fn record_copy_report(&mut self, peer: Peer, report: CopyReport) {
-        let source = self.completeness.sources.get_mut(&peer.id);
-        if let Some(source) = source.filter(|source| source.request_id == report.request_id) {
+        if !report.stood_in.is_empty() {
+            self.send_frame(peer, PeerFrame::CopyReportReceived);
+        }
+        let Some(source) = self.completeness.sources.get_mut(&peer.id) else { return };
+        (source.stood_in, self.is_completeness_stale) = (report.stood_in, true);
+        if source.request_id == report.request_id {
             source.report = Some(report);
             source.apply_report(self.completeness.homes, self.topology.directory().version);
-            self.is_completeness_stale = true;
         }
     }
 
@@ -152,8 +168,8 @@ impl Router {
         let Completeness { homes, established, links_expected_until, .. } = self.completeness;
         // The partitions that lack the evidence of one relay, of two, and of one that is required.
         let [mut lack_one, mut lack_two, mut lack_required] = [PartitionSet::default(); 3];
-        // The same where a relay with an unread range counts as absent.
-        let [mut unverified_once, mut unverified] = [PartitionSet::default(); 2];
+        // The same where a relay counts as absent while it has an unread range or has stood in.
+        let [mut doubted_once, mut unverified] = [PartitionSet::default(); 2];
         let (mut lack_heard, mut lacking) = (PartitionSet::default(), Vec::new());
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
         for id in relays.filter(|id| *id != self.context.id) {
@@ -163,11 +179,13 @@ impl Router {
             let required = source.map(|source| source.required).unwrap_or_default();
             (lack_one, lack_two) = (lack_one | missing, lack_two | (lack_one & missing));
             lack_required = lack_required | required;
-            let report = source.and_then(|source| source.report);
-            let unread = if report.is_some_and(|it| it.has_unread_range) { homes } else { missing };
+            let has_unread_range =
+                source.and_then(|it| it.report).is_some_and(|it| it.has_unread_range);
+            let stood_in = source.map(|source| source.stood_in).unwrap_or_default();
+            let doubted = if has_unread_range { homes } else { missing | stood_in };
             let never_verified = source.map(|it| it.copied - it.verified).unwrap_or_default();
-            unverified = unverified | (unverified_once & unread) | never_verified;
-            unverified_once = unverified_once | unread;
+            unverified = unverified | (doubted_once & doubted) | never_verified;
+            doubted_once = doubted_once | doubted;
             if heard_source.is_some() {
                 lack_heard = lack_heard | missing;
             }
@@ -185,7 +203,8 @@ impl Router {
         let complete = stored - lack_required - lack_two - (lack_one - dispensable);
         let established = established | complete;
         let caught_up = (established & stored) - lack_required - lack_heard;
-        self.set_state(HolderState { complete: complete - unverified, ..self.state });
+        self.set_state(HolderState { complete, ..self.state });
+        self.completeness.verified = complete - unverified;
         self.completeness.established = established;
         self.completeness.caught_up = caught_up;
 

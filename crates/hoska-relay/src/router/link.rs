@@ -48,6 +48,8 @@ pub(super) struct Link {
     pub assembler: DirectoryAssembler,
     /// The peer's last page, and whether its directory was confirmed.
     pub announcement: Option<(DirectoryPage, bool)>,
+    pub sent_report_count: u64,
+    pub acknowledged_report_count: u64,
     input: BytesMut,
     output: LinkOutput,
     is_responsive: bool,
@@ -148,6 +150,8 @@ impl Router {
             state: HolderState::default(),
             assembler: DirectoryAssembler::default(),
             announcement: None,
+            sent_report_count: 0,
+            acknowledged_report_count: 0,
             input: BytesMut::new(),
             output: LinkOutput::default(),
             is_responsive: true,

@@ -100,6 +100,8 @@ impl LinkOutput {
                     PeerFrame::Directory { .. }
                         | PeerFrame::DirectoryRequest(_)
                         | PeerFrame::Heartbeat
+                        | PeerFrame::CopyReport(_)
+                        | PeerFrame::CopyReportReceived
                 );
                 return self.responses.extend_from_slice(encoding);
             }

@@ -21,6 +21,7 @@ mod reports;
 mod root_cache;
 mod routes;
 mod serving;
+mod stand_in_receipts;
 mod subscriptions;
 mod uploads;
 
@@ -42,6 +43,7 @@ use self::reports::Reports;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
+use self::stand_in_receipts::WithheldReceipt;
 use self::uploads::PendingCopy;
 use crate::context::Context;
 use crate::endpoint::{
@@ -87,6 +89,7 @@ pub(crate) struct Router {
     root_cache: RootCache,
     next_request_id: PeerRequestId,
     serving: Serving,
+    withheld_receipts: Vec<WithheldReceipt>,
     probes: Probes,
     started_at: Time,
     is_starting: bool,
@@ -127,6 +130,7 @@ impl Router {
             root_cache: RootCache::default(),
             next_request_id: 0,
             serving: Serving::default(),
+            withheld_receipts: Vec::new(),
             started_at: now,
             is_starting: true,
             next_tick: now,
@@ -191,8 +195,13 @@ impl Router {
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
             PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
-            PeerFrame::Publish { request_id, topic, class, envelopes } => {
-                self.serve_publish(PeerRequest { peer, request_id, topic }, class, &envelopes);
+            PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in } => {
+                self.serve_publish(
+                    PeerRequest { peer, request_id, topic },
+                    class,
+                    &envelopes,
+                    has_stand_in,
+                );
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {
                 self.serve_query(
@@ -232,6 +241,7 @@ impl Router {
                 self.send_to_holder(HolderInput::RequestCopyReport(peer, request_id));
             }
             PeerFrame::CopyReport(report) => self.record_copy_report(peer, report),
+            PeerFrame::CopyReportReceived => self.record_report_acknowledgment(peer, now),
             PeerFrame::Replication(frame) => {
                 self.send_to_holder(HolderInput::Replication(peer, frame));
             }
@@ -259,6 +269,10 @@ impl Endpoint for Router {
                 self.finish_shard_probe(shard, write_lag, now);
             }
             RouterInput::Send(peer, frame) => self.send_frame(peer, frame),
+            RouterInput::SendCopyReport(peer, report) => self.send_copy_report(peer, report),
+            RouterInput::StandInReceipt { request, receipt, homes } => {
+                self.withhold_receipt(request, receipt, homes, now)
+            }
             RouterInput::ReadDone { peer, frame, requester, cost } => {
                 self.serving.reads.release(requester, cost);
                 self.finish_read(peer, frame, cost, now);
@@ -326,6 +340,7 @@ impl Endpoint for Router {
         self.deliveries.remove_expired(now);
         self.send_checkpoints(now);
         self.expire_upload_copies(now);
+        self.release_receipts(now);
         self.advance_publishes(now);
         self.advance_queries(now);
         self.finish_step(now);
@@ -396,7 +411,10 @@ impl Endpoint for Router {
     }
 
     fn is_finished(&self) -> bool {
-        self.is_shutting_down && self.publishes.is_idle() && self.serving.is_idle()
+        self.is_shutting_down
+            && self.publishes.is_idle()
+            && self.serving.is_idle()
+            && self.withheld_receipts.is_empty()
     }
 
     fn messages(&mut self) -> &mut Vec<Message> {

@@ -31,6 +31,8 @@ struct PendingPublish {
     request: DevicePublish,
     started_at: Time,
     attempts: Vec<Attempt>,
+    /// See [`PeerFrame::Publish`].
+    has_stand_in: bool,
     /// True once the device has enough receipts or a refusal. Later receipts are still forwarded.
     has_outcome: bool,
 }
@@ -99,7 +101,13 @@ impl Router {
         self.copy_to_inbox_holders(&request, now);
         let request_id = self.allocate_request_id();
         let attempts = Vec::with_capacity(HOME_COUNT);
-        let publish = PendingPublish { request, started_at: now, attempts, has_outcome: false };
+        let publish = PendingPublish {
+            request,
+            started_at: now,
+            attempts,
+            has_stand_in: false,
+            has_outcome: false,
+        };
         self.advance_publish(request_id, publish, now);
     }
 
@@ -113,7 +121,9 @@ impl Router {
             peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
         if !peers.is_empty() {
             let (request_id, envelopes) = (self.allocate_request_id(), request.envelopes.clone());
-            self.send_to_all(peers, PeerFrame::Publish { request_id, topic, class, envelopes });
+            let frame =
+                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in: false };
+            self.send_to_all(peers, frame);
         }
     }
 
@@ -232,11 +242,20 @@ impl Router {
                 stand_ins.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
             peers.extend(stand_ins);
         }
+        let homes = self.topology.get_homes(partition);
+        let has_stand_in = publish.has_stand_in || peers.iter().any(|it| !homes.contains(&it.id));
+        if std::mem::replace(&mut publish.has_stand_in, has_stand_in) != has_stand_in {
+            // A home that has signed already must now report to the others too.
+            peers.extend(publish.attempts.iter().filter(|it| it.has_receipt()).map(|it| it.peer));
+        }
         if !peers.is_empty() {
             // A copy would expire in the queue of a full link, and its retries would follow it.
             peers.retain(|&peer| {
                 let is_full = self.is_link_full(peer, now);
                 let result = is_full.then_some(Err(OVERLOADED));
+                if publish.has_tried(peer) {
+                    return !is_full;
+                }
                 publish.attempts.push(Attempt {
                     peer,
                     started_at: now,
@@ -246,7 +265,10 @@ impl Router {
                 !is_full
             });
             let envelopes = publish.request.envelopes.clone();
-            self.send_to_all(peers, PeerFrame::Publish { request_id, topic, class, envelopes });
+            self.send_to_all(
+                peers,
+                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in },
+            );
         }
     }
 

@@ -129,11 +129,16 @@ impl Router {
         request @ PeerRequest { peer, request_id, topic }: PeerRequest,
         class: Class,
         envelopes: &EnvelopeBatch,
+        has_stand_in: bool,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
-                    return self.send_to_holder(HolderInput::Publish(request, envelopes));
+                    return self.send_to_holder(HolderInput::Publish {
+                        request,
+                        envelopes,
+                        has_stand_in,
+                    });
                 }
                 OVERLOADED
             }
@@ -158,7 +163,7 @@ impl Router {
             if now >= self.next_tick {
                 self.update_completeness(now);
             }
-            let is_complete = self.state.complete.contains(get_partition(&topic));
+            let is_complete = self.completeness.verified.contains(get_partition(&topic));
             let job = ReadJob::Query { request, requester, wrap_hint, query, is_complete };
             self.messages.push(Message::Reader(job));
         } else {

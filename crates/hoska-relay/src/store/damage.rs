@@ -47,7 +47,7 @@ impl DamagedEvents {
     pub fn mask_ids(&self, topic: Topic, ids: &mut [EventId]) {
         let events = self.0.lock();
         for id in ids.iter_mut().filter(|id| events.contains_key(&(topic, **id))) {
-            *id = to_placeholder(*id);
+            *id = id.to_placeholder();
         }
     }
 
@@ -55,7 +55,7 @@ impl DamagedEvents {
     pub fn mask_live_digest(&self, topic: Topic, digest: &mut Digest) {
         for (&(_, id), bucket) in self.0.lock().range(to_key_range(topic)) {
             if bucket.class != Class::Bulk {
-                *digest += to_placeholder(id);
+                *digest += id.to_placeholder();
                 *digest -= id;
             }
         }
@@ -66,7 +66,7 @@ impl DamagedEvents {
         for (&(_, id), bucket) in self.0.lock().range(to_key_range(topic)) {
             if let Ok(index) = digests.binary_search_by_key(bucket, |&(bucket, _)| bucket) {
                 let (_, digest) = &mut digests[index];
-                *digest += to_placeholder(id);
+                *digest += id.to_placeholder();
                 *digest -= id;
             }
         }
@@ -75,8 +75,4 @@ impl DamagedEvents {
 
 fn to_key_range(topic: Topic) -> RangeInclusive<(Topic, EventId)> {
     (topic, EventId([0; 32]))..=(topic, EventId([0xff; 32]))
-}
-
-fn to_placeholder(id: EventId) -> EventId {
-    EventId(id.0.map(|byte| !byte))
 }

@@ -67,7 +67,7 @@ impl StoreWriter {
         row.parent.map_or(Ok(()), |parent| self.change_reply_count(&topic, parent, -1))
     }
 
-    fn change_entries(
+    pub(super) fn change_entries(
         &mut self,
         topic: &Topic,
         id: ShortId,

@@ -11,6 +11,7 @@ mod schema;
 mod scrub;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod tombstones;
 mod unread;
 mod writer;
@@ -137,11 +138,7 @@ impl Store {
 
     /// Returns true if a message or chunk is stored under the key `key_id`.
     pub fn has_messages(&self, topic: &Topic, key_id: EventId) -> Result<bool> {
-        let bounds = [0, u8::MAX].map(|filler| {
-            let mut id = ShortId([filler; size_of::<ShortId>()]);
-            id.0[..size_of::<KeyPrefix>()].copy_from_slice(&key_id.key_prefix().0);
-            schema::encode_id_key(topic, id)
-        });
+        let bounds = encode_prefix_bounds(topic, key_id);
         let mut has_messages = false;
         let accept = |_, entries: &Vec<IdEntry>| {
             has_messages = entries.iter().any(|entry| entry.bucket.class != Class::Control);
@@ -149,6 +146,21 @@ impl Store {
         };
         self.collect_rows(bounds, |_| Some(()), accept)?;
         Ok(has_messages)
+    }
+
+    /// Returns true if the key of the message `id` is stored, and its epoch is below the horizon.
+    pub fn is_below_horizon(&self, topic: &Topic, id: EventId) -> Result<bool> {
+        let horizon = self.get_horizon(topic)?;
+        if horizon == 0 {
+            return Ok(false);
+        }
+        // A key and the events under it share their prefix and their epoch.
+        let rows: Vec<((), Vec<IdEntry>)> = self.collect_rows(
+            encode_prefix_bounds(topic, id),
+            |_| Some(()),
+            |count, _| count == 0,
+        )?;
+        Ok(rows.iter().flat_map(|(_, entries)| entries).any(|entry| entry.bucket.epoch < horizon))
     }
 
     /// Returns the time of the last commit.
@@ -201,4 +213,13 @@ impl Store {
     fn decode_row<T: Row>(&self, value: &[u8]) -> Result<T> {
         T::decode(value).ok_or_else(|| self.storage.invalidate_index(&MALFORMED_ROW))
     }
+}
+
+/// Returns the bounds of the rows of all IDs with the key prefix of `id`.
+fn encode_prefix_bounds(topic: &Topic, id: EventId) -> [Vec<u8>; 2] {
+    [0, u8::MAX].map(|filler| {
+        let mut bound = ShortId([filler; size_of::<ShortId>()]);
+        bound.0[..size_of::<KeyPrefix>()].copy_from_slice(&id.key_prefix().0);
+        schema::encode_id_key(topic, bound)
+    })
 }

@@ -112,7 +112,7 @@ pub(crate) struct IdEntry {
     pub bucket: Bucket,
     /// The number of events that arrived in the bucket earlier.
     pub position: u64,
-    /// False for a key event that is stored without all its wraps.
+    /// False for a key event that is stored without all its wraps, and a reply without all its ancestors.
     pub is_complete: bool,
 }
 

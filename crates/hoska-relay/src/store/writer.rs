@@ -1,6 +1,6 @@
 //! Group commit and recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hoska_wire::{Class, Digest, Envelope, EventId, Topic, codec};
@@ -52,6 +52,7 @@ impl StoreWriter {
             staged_rows,
             staged_digest_changes,
         };
+        let mut incomplete_topics = BTreeSet::new();
         while writer.log_length() < storage.get_log_length() {
             let start = writer.log_length();
             let Records { intact, end, has_read_error } =
@@ -62,11 +63,16 @@ impl StoreWriter {
             for (location, bytes) in intact {
                 writer.recover_expiry_record(location, &bytes)?;
                 if let Ok(envelope) = Envelope::parse(bytes) {
-                    writer.stage_rows(&envelope, location)?;
+                    let (_, has_thread) = writer.stage_rows(&envelope, location)?;
+                    incomplete_topics.extend((!has_thread).then(|| envelope.topic()));
                 }
             }
             writer.write_rows(end)?;
             writer.staged_digest_changes.clear();
+        }
+        for topic in incomplete_topics {
+            writer.review_threads(topic)?;
+            writer.commit()?;
         }
         Ok(writer)
     }
@@ -138,7 +144,7 @@ impl StoreWriter {
     /// already, this copy replaces the old one.
     pub fn stage_event(&mut self, envelope: &Envelope) -> Result<u64> {
         let location = self.stage_record(envelope.bytes());
-        self.stage_rows(envelope, location)
+        Ok(self.stage_rows(envelope, location)?.0)
     }
 
     pub(super) fn stage_record(&mut self, payload: &[u8]) -> Location {
@@ -171,7 +177,8 @@ impl StoreWriter {
         self.put_row(CHECKPOINT_KEY.to_vec(), &checkpoint);
     }
 
-    fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<u64> {
+    /// Returns the event's position, and whether its ancestors are stored.
+    fn stage_rows(&mut self, envelope: &Envelope, location: Location) -> Result<(u64, bool)> {
         let (topic, id, bucket) =
             (envelope.topic(), envelope.id(), Bucket::from_envelope(envelope));
         let parent = envelope.header().dependencies.first().map(EventId::to_short);
@@ -194,10 +201,12 @@ impl StoreWriter {
             self.change_digests(topic, bucket, |digest| *digest += id)? - 1
         };
         self.staged_checkpoint.live_length += location.get_record_length() as u64;
-        entries.push(IdEntry { id, bucket, position, is_complete: envelope.is_complete() });
+        let has_thread = parent.map_or(Ok(true), |parent| self.has_thread(&topic, parent))?;
+        let is_complete = envelope.is_complete() && has_thread;
+        entries.push(IdEntry { id, bucket, position, is_complete });
         self.put_row(id_key, &entries);
         self.put_row(schema::encode_event_key(EventCursor { topic, bucket, position }), &row);
-        Ok(position)
+        Ok((position, has_thread))
     }
 
     /// Applies `change` to the digests of a topic and of one bucket, and returns the bucket's count.

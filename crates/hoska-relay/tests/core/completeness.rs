@@ -258,3 +258,40 @@ fn full_stand_ins_copy_nothing_to_the_next_ones_while_no_home_is_reachable() {
     cluster.devices[device].follow_topic(group.topic);
     cluster.wait_for_event(device, &message[0]);
 }
+
+#[test]
+fn no_home_is_complete_without_an_event_that_a_stand_in_has_just_saved() {
+    for edge_rank in [0, 3, 4] {
+        let mut cluster = Cluster::start(5);
+        let group = cluster.create_group(1);
+        let ranking = cluster.rank_relays(group.topic);
+        let (edge, homes) = (ranking[edge_rank], [ranking[1], ranking[2]]);
+        cluster.cuts.extend(homes.into_iter().flat_map(|home| [(edge, home), (home, edge)]));
+        cluster.run_seconds(4);
+        let [sender, readers @ ..] =
+            [edge, homes[0], homes[1]].map(|it| cluster.connect_device(it));
+        let mut messages = Vec::new();
+        for _ in 0..4 {
+            messages.push(group.create_message());
+            let request = cluster.devices[sender].send_publish(&messages[messages.len() - 1..]);
+            cluster.wait_until("it is saved", |it| it.devices[sender].outcomes[request].is_saved());
+            for delay_steps in [0, 170] {
+                cluster.run_steps(delay_steps);
+                let requests = [0, 1].map(|index| {
+                    let holder = Holder::Exactly(cluster.get_id(homes[index]));
+                    cluster.devices[readers[index]].send_query(
+                        group.topic,
+                        holder,
+                        build_comparison(&messages),
+                    )
+                });
+                for (reader, request) in readers.into_iter().zip(requests) {
+                    let outcome = cluster.wait_for_outcome(reader, request);
+                    let is_equal = outcome.answer == Some(Answer::Compare(vec![Difference::Equal]));
+                    assert!(is_equal || !outcome.is_complete, "edge_rank {edge_rank}");
+                    assert!(delay_steps == 0 || edge_rank == 0 || outcome.is_complete);
+                }
+            }
+        }
+    }
+}

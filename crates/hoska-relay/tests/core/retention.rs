@@ -231,6 +231,57 @@ fn tombstones_survive_compactions_and_the_loss_of_every_index() {
 }
 
 #[test]
+fn rebuilt_index_signs_for_no_reply_whose_thread_was_in_a_discarded_part_of_the_log() {
+    for is_expired in [true, false] {
+        let mut cluster = Cluster::start(3);
+        let mut group = cluster.create_group(1);
+        let question = group.create_message();
+        cluster.save_events(0, std::slice::from_ref(&question));
+        let question_end = cluster.nodes[0].storage.get_log_length();
+        let answer = group.create_reply(Class::Message, &question);
+        let thread = [question, answer.clone(), group.create_reply(Class::Message, &answer)];
+        cluster.save_events(0, &[&thread[1..], &[group.rotate_key()]].concat());
+        // A large live part keeps the deleted events from being compacted.
+        cluster.save_events(0, &group.create_messages(100));
+        if is_expired {
+            enable_retention(&mut cluster);
+            advance_days(&mut cluster, 32);
+        }
+        (0..3).for_each(|relay| cluster.kill_relay(relay));
+        for node in &cluster.nodes {
+            node.storage.corrupt_log(question_end - 1);
+            node.storage.clear_index().unwrap();
+        }
+        (0..3).for_each(|relay| cluster.restart_relay(relay));
+        cluster.run_seconds(3);
+        let stored_ids = cluster.read_stored_ids(0, group.topic);
+        assert_eq!(stored_ids.contains(&answer.id()), !is_expired);
+        let reply = [group.create_reply(Class::Message, &thread[2])];
+        assert!(cluster.publish_events(0, &reply).receipts.is_empty(), "is_expired {is_expired}");
+        cluster.save_events(0, &[&thread[..], &reply].concat());
+    }
+}
+
+#[test]
+fn rebuilt_index_signs_for_a_thread_whose_parent_follows_its_reply_in_the_log() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let question = [group.create_message()];
+    cluster.save_events(0, &question);
+    let question_end = cluster.nodes[0].storage.get_log_length();
+    let answer = [group.create_reply(Class::Message, &question[0])];
+    cluster.save_events(0, &answer);
+    cluster.nodes.iter().for_each(|node| node.storage.corrupt_log(question_end - 1));
+    cluster.run_seconds(3);
+    cluster.save_events(0, &question);
+    (0..3).for_each(|relay| cluster.kill_relay(relay));
+    cluster.nodes.iter().for_each(|node| node.storage.clear_index().unwrap());
+    (0..3).for_each(|relay| cluster.restart_relay(relay));
+    cluster.run_seconds(3);
+    cluster.save_events(0, &[group.create_reply(Class::Message, &answer[0])]);
+}
+
+#[test]
 fn late_message_that_a_sweep_moves_is_offered_to_the_home_that_lacks_it() {
     let mut cluster = Cluster::start(4);
     let mut group = cluster.create_group(1);

@@ -181,3 +181,28 @@ fn missed_count_survives_the_replacement_of_every_disk() {
     run.wait(3000);
     assert_eq!(count_missed(&mut run, 2), MESSAGE_COUNT);
 }
+
+#[test]
+fn import_uploads_a_late_message_that_the_device_has_and_no_relay_has_stored() {
+    let (mut run, expired) = expire_messages();
+    let reply = run.reply(2, 0);
+    let (late, envelopes) = (reply..reply + 1, run.export_missing(2, 1));
+    // Relays deliver the courier's reply, and cannot store it without its parent.
+    run.import(3, &envelopes);
+    run.wait(5000);
+    assert!(run.is_applied(1, reply) && count_stored(&run, &late) == 0);
+    run.import(1, &envelopes);
+    run.wait_until(|run| run.get_status(1).unsaved_imports == 0);
+    assert_eq!(count_stored(&run, &late), 1);
+    assert_eq!(count_stored(&run, &(expired.end - 20..expired.end)), 0);
+}
+
+#[test]
+fn carried_reply_to_an_expired_message_is_saved_through_a_member_that_has_the_parent() {
+    let (mut run, expired) = expire_messages();
+    run.set_offline(&[1], true);
+    let reply = run.reply(1, expired.end - 1);
+    let envelopes = run.export_missing(1, 0);
+    run.import(3, &envelopes);
+    run.wait_until(|run| run.is_applied(0, reply) && count_stored(run, &(reply..reply + 1)) == 1);
+}

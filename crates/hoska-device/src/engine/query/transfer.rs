@@ -128,6 +128,7 @@ impl Engine {
                 let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
                 transaction.record_import(topic, first_epoch, event_count)?;
             }
+            transaction.record_imported_epochs(if has_retention { &envelopes } else { &[] })?;
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
         })
     }

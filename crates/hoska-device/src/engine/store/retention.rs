@@ -1,6 +1,6 @@
 //! What the device knows of the messages that relays have deleted after their retention period.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use const_format::formatcp;
 use hoska_gate::State;
@@ -133,6 +133,45 @@ impl Transaction<'_> {
         );
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
         Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?)
+    }
+
+    /// Records the epochs of the imported `envelopes` for [`Self::has_unexpired_import`].
+    pub fn record_imported_epochs(&self, envelopes: &[Envelope]) -> Result<(), Error> {
+        let events = envelopes.iter().filter(|event| event.header().class != Class::Control);
+        let update = "UPDATE carried_topics SET first_duplicate_epoch = ?2
+                      WHERE topic = ?1 AND ifnull(first_duplicate_epoch > ?2, 1)";
+        for (topic, epoch) in BTreeSet::from_iter(events.map(|it| (it.topic(), it.header().epoch)))
+        {
+            self.gate.execute(update, (topic.0, epoch))?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if an import may have had an event of `epoch` that no relay has counted as expired.
+    pub fn has_unexpired_import(
+        &self,
+        topic: Topic,
+        class: Class,
+        epoch: Epoch,
+    ) -> Result<bool, Error> {
+        const HAS_IMPORT: &str =
+            "SELECT 1 FROM carried_topics WHERE topic = ?1 AND first_duplicate_epoch <= ?2";
+        const STORED_COUNT: &str = "(SELECT sum(event_count) FROM buckets WHERE topic = ?1 AND epoch = ?2 AND class IN (?3, ?4))";
+        const TOMBSTONES: &str = "SELECT count(*) FROM tombstones WHERE topic = ?1 AND epoch = ?2";
+        let (query, classes) = if class == Class::Bulk {
+            let query = formatcp!(
+                "{HAS_IMPORT} AND {STORED_COUNT} > ({TOMBSTONES} AND is_chunk = 1 AND {IS_OBTAINED})"
+            );
+            (query, [class; 2])
+        } else {
+            // The device keeps no tombstones of the messages that it has.
+            let query = formatcp!(
+                "{HAS_IMPORT} AND {STORED_COUNT} + ({TOMBSTONES} AND is_chunk = 0 AND NOT {IS_OBTAINED})
+                 > ifnull((SELECT message_count FROM expired_epochs WHERE topic = ?1 AND epoch = ?2), 0)"
+            );
+            (query, [Class::Urgent, Class::Message])
+        };
+        Ok(self.gate.has_row(query, (topic.0, epoch, classes[0] as u8, classes[1] as u8))?)
     }
 
     /// Returns the lowest epoch of each topic in which `envelopes` has a message or chunk that is

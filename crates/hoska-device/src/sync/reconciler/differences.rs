@@ -241,7 +241,8 @@ impl Reconciler {
         // An import is offered until relays have it, which must not include what cannot be uploaded.
         // One such epoch decides that for the round, and listing all of them would take seconds.
         if !self.finds_surplus
-            || epoch < round.first_uploaded_epoch
+            || (epoch < round.first_uploaded_epoch
+                && !(has_imports && replica.has_unexpired_import(topic, class, epoch)?))
             || (has_imports
                 && !round.has_surplus
                 && !has_uploadable_event(replica, bucket, ids.as_deref())?)

@@ -26,6 +26,9 @@ impl Reconciler {
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(()) };
         let has_imports = state.interest.has_imports;
+        // The replica believes in no deletion until the directory that allows it has arrived.
+        let is_unexplained = horizon > 0 && self.topology.directory().retention_seconds.is_none();
+        self.topics_awaiting_retention.extend(is_unexplained.then_some(task.topic));
         if horizon > 0 && has_imports {
             horizon = horizon.min(replica.get_first_imported_epoch(task.topic)?);
         }
@@ -34,6 +37,7 @@ impl Reconciler {
         {
             round.is_holder_complete &= is_complete;
             if class != Class::Control {
+                round.is_holder_complete &= !is_unexplained;
                 // A round that skips epochs must not show that the holder has every import.
                 let requested_epoch = round.request.requested_epoch.filter(|_| !has_imports);
                 round.first_uploaded_epoch = horizon.max(requested_epoch.unwrap_or(0));

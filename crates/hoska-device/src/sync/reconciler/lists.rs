@@ -3,6 +3,8 @@
 //! Under live traffic the two sides differ in their newest events, so those are listed first. The
 //! fingerprint of the skipped ones shows whether that was enough.
 
+use std::collections::HashSet;
+
 use hoska_wire::query::{MAX_LISTED_IDS, Range};
 use hoska_wire::{Class, Digest, Epoch, Fingerprint, ShortId};
 
@@ -73,6 +75,11 @@ impl Reconciler {
         let skip = listing.skip.saturating_add(ids.len() as u64);
         let has_more = ids.len() == MAX_LISTED_IDS && skip <= expected_count;
         ids.retain(|id| listing.unlisted.remove(id).is_none());
+        // No path supplies the placeholder of a damaged copy, and asking each would delay sealing.
+        let unlisted_ids = listing.unlisted.values().filter(|_| !ids.is_empty());
+        let placeholders =
+            HashSet::<ShortId>::from_iter(unlisted_ids.map(|id| id.to_placeholder().to_short()));
+        ids.retain(|id| !placeholders.contains(id));
         if std::mem::take(&mut listing.is_guess) && !remove_skipped(replica, listing, skipped)? {
             let tail_count = (expected_count - listing.skip).saturating_mul(TAIL_GROWTH);
             return self.list_tail(replica, parent, (class, epoch), expected_count, tail_count);

@@ -92,6 +92,8 @@ pub(super) struct Reconciler {
     topics: BTreeMap<Topic, TopicState>,
     /// The classes that the edge may have skipped events of, until a round succeeds.
     unsettled: BTreeSet<(Topic, Class)>,
+    /// The topics of which a holder has named a horizon, although the directory has no retention period.
+    topics_awaiting_retention: BTreeSet<Topic>,
     /// The topics that may need a round, each with the earliest time for it.
     wakeups: BTreeMap<Topic, Time>,
     /// The topics whose control events drafts wait for.
@@ -132,6 +134,7 @@ impl Reconciler {
             topology: Topology::new(directory, rng.random()),
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),
+            topics_awaiting_retention: BTreeSet::new(),
             wakeups: BTreeMap::new(),
             preferred_topics: BTreeSet::new(),
             exhaustive_topics: BTreeSet::new(),
@@ -159,7 +162,13 @@ impl Reconciler {
     }
 
     pub fn set_directory(&mut self, directory: Directory) {
+        let has_retention = directory.retention_seconds.is_some();
         self.topology.set_directory(directory);
+        if has_retention {
+            for topic in std::mem::take(&mut self.topics_awaiting_retention) {
+                self.invalidate(topic, &SYNCED_CLASSES[1..], None);
+            }
+        }
         self.wake_topics();
     }
 

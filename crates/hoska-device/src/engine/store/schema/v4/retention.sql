@@ -19,3 +19,6 @@ CREATE TABLE listed_epochs (
     hash  BLOB NOT NULL,
     PRIMARY KEY (topic, epoch)
 ) STRICT, WITHOUT ROWID;
+
+-- Like first_epoch, including the duplicates of settled events.
+ALTER TABLE carried_topics ADD COLUMN first_duplicate_epoch INTEGER;
