@@ -26,12 +26,17 @@ expiry would keep an import from lowering the count.
 One index row per expired event, for good. A device downloads about 14 bytes per expired event of its epochs, and stores at most 2^20
 tombstones per group. A dishonest relay could overstate the count before, and can now also pass false tombstones to other homes.
 
+## Rebuilt indexes
+
+Tombstones were only in the index, so three rebuilds, or three stores from copies of `data/log`, lost them. Tombstones, counts and the horizon
+now have records in the log too (`store/expiry_log.rs`), which compaction carries along. That takes 14 bytes per expired event for good.
+
 ## What remains
 
-Events that earlier releases deleted have only the old count, which is a lower bound. Tombstones are in the index, so they are lost if
-all three homes lose or rebuild theirs together.
+Events that earlier releases deleted have only the old count, which is a lower bound. A device with one late message in such an epoch cannot tell
+whether the count includes it: the relay's store is the same if that message expired, and if another one did that the device has missed.
 
-Tests: `late_message_that_expires_after_its_epoch_is_counted`,
+Tests: `tombstones_survive_compactions_and_the_loss_of_every_index`, `late_message_that_expires_after_its_epoch_is_counted`,
 `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
 `removal_by_an_admin_with_a_late_message_marks_no_expired_message`, `empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice`, and the
 scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_counted` and `relay/new_disks_lose_the_missed_count`.
