@@ -13,3 +13,4 @@ Row K13, rank 1. Status: partly fixed.
 deliver, so the first leaks. Waiting would end delivery in every partition, on a LAN and by file.
 
 **Tests.** `side_of_a_partition_seals_once_every_path_has_answered` and `peers_stand_in_only_after_relays_were_unreachable_for_a_while` show when it seals.
+`SavedRemovalBinds` is checked in a partition too, whenever the sender reaches a working relay that has the removal.

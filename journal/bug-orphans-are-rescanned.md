@@ -13,4 +13,4 @@ events are still queued.
 **Open.** One epoch is still listed in one call, so millions of events in a single epoch block the writer for seconds. Honest members rotate after
 512 messages, so that takes a forged file. Each start, and each import into the topic, lists its orphans once more, in steps. Their IDs stay in memory.
 
-**Tests.** `orphans_are_listed_in_bounded_steps_and_once_per_pass`, and the script `device/imported_orphans_delay_live_messages`.
+**Tests.** `orphans_are_listed_in_bounded_steps_and_once_per_pass`, the expected failure `orphans_of_one_epoch_are_listed_in_bounded_steps`, and the script `device/imported_orphans_delay_live_messages`.

@@ -16,7 +16,20 @@ Without two disjoint complete paths, every reachable path must have answered. LA
 slow relay delay the answers of others. Those are fixed; late rounds now also start a trial of a further relay.
 
 **Cost.** One round trip before the first send after 9 s without one, and no idle traffic. A LAN delivers up to 9 s later after the uplink is lost.
-A silent edge delays a send by 16 s with 400 groups on 2G: see [bug-failover-with-many-groups.md](bug-failover-with-many-groups.md).
+It also made sends wait behind [subscriptions](bug-failover-with-many-groups.md) and [a full downlink](bug-full-downlink-blocks-sends.md), which is fixed.
 
 **Tests.** `sealing::*` of `sync_client` and of the simulator. Scripts: `history/resumed_connection_seals_before_reading_a_removal`,
 `device/suspension_during_a_step_leaks_to_removed_member`, `sync/lan_peer_stands_in_during_a_slow_name_lookup`, `sync/one_cut_relay_hides_a_removal_on_2g`.
+
+Each part was disabled in turn, and these tests of `sealing::*` failed:
+
+| Disabled | Failing tests |
+|---|---|
+| The age of rounds, and gaps | `connection_that_resumes_…`, `removal_that_no_live_stream_has_named_…`, and two others |
+| The second path | `relay_that_hides_the_removal_…`, `relay_that_strips_the_wrap_…` |
+| The fallback's wait for every path | `relay_that_answers_only_heartbeats_…` |
+| The wait before LAN peers stand in | `peers_stand_in_only_after_…`, `peers_do_not_stand_in_…` |
+| The fetch of wraps | `relay_that_strips_the_wrap_…`, `edge_that_strips_wraps_…` |
+| The pause of one path only | `overloaded_holder_pauses_no_other_path` |
+
+`relay_that_restarts_without_the_removal_causes_no_leak` still passed without the age, the second path or the wraps.

@@ -52,7 +52,7 @@ impl Device {
         self.0.get_connectivity()
     }
 
-    /// Checks idle connections once a minute instead of every few seconds. Turn it on when the
+    /// Checks only one of the two idle connections every few seconds. Turn it on when the
     /// application enters the background, and off when it returns.
     async fn set_low_power(&self, is_low_power: bool) -> Result<(), HoskaError> {
         Ok(self.0.set_low_power(is_low_power).await?)

@@ -243,10 +243,10 @@ impl Batch<'_> {
         self.schedule_condition(condition, topic, FIRST_REQUEST_DELAY)
     }
 
-    /// Makes a root due at once and ends its backoff.
+    /// Makes a root due at once and restarts its backoff and its lifetime.
     pub(crate) fn restart_requests(&mut self, number: i64) -> Result<(), Error> {
-        let update = "UPDATE gate_conditions SET request_count = 0, due_ms = ? WHERE number = ?";
-        self.execute(update, (IMMEDIATE_MS, number)).map(drop)
+        let update = "UPDATE gate_conditions SET request_count = 0, due_ms = ?, since_ms = ? WHERE number = ?";
+        self.execute(update, (IMMEDIATE_MS, self.counters.connected_ms, number)).map(drop)
     }
 
     pub(crate) fn schedule_condition(

@@ -286,6 +286,17 @@ fn orphans_expire_transitively_and_apply_once_when_the_root_arrives() {
 }
 
 #[test]
+fn expired_event_is_requested_if_its_dependency_arrives_before_its_waiters_expire() {
+    let limits = Limits::default();
+    let mut store = Store::new(limits);
+    store.offer([build_event(1, true, &[0]), build_event(2, true, &[1])]).unwrap();
+    store.poll(limits.orphan_lifetime);
+    store.offer([build_event(0, true, &[])]).unwrap();
+    store.drain();
+    assert_eq!(store.poll(Duration::from_secs(1)), [build_id(1)]);
+}
+
+#[test]
 fn expiry_frees_the_space_of_orphans() {
     let limits = Limits::default();
     let mut store = Store::new(limits);

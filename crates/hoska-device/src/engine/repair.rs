@@ -241,6 +241,10 @@ impl Transaction<'_> {
         let (signer, Some(group)) = (self.get_signer()?, self.find_group(topic)?) else {
             return Ok(());
         };
+        // Every member receives it, and a few requesters would fill a narrow link.
+        if group.repeats_responders(FIRST_INTRODUCTION_ATTEMPT, request.attempt) {
+            return Ok(());
+        }
         let (max_length, rng) =
             (MAX_REQUEST_LENGTH - size_of::<EventId>(), &mut self.memory.environment.rng);
         request.introduction =

@@ -14,6 +14,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -31,10 +32,9 @@ use crate::{Admission, Engine, Error};
 pub struct DeviceOptions {
     /// Makes no connections to relays.
     pub offline: bool,
-    /// Checks idle connections once a minute instead of every few seconds, which cuts an idle
-    /// device's traffic from 115 to 23 KB per hour and lets its radio sleep. It is off by default,
-    /// because messages then wait up to a minute if both connections fail silently. Turn it on while
-    /// the application is in the background (`journal/idle-connections.md`).
+    /// Checks an idle edge once a minute, which cuts an idle device's traffic from 208 to 164 KB per
+    /// hour. It is off by default, because a silent edge beside a dishonest standby then delays
+    /// messages by up to a minute. Turn it on in the background. See `journal/bug-late-deliveries-of-the-sync-client.md`.
     pub low_power: bool,
     /// Opens the streams over which TLS runs.
     pub connector: Arc<dyn Connector>,
@@ -142,16 +142,19 @@ impl Device {
     /// Calls [`Engine::rename_group`] once the group is synced, so that no member whose removal is
     /// saved can read `name`. It fails if relays are reachable and do not confirm the group in time.
     pub async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), Error> {
-        // The reply to each attempt waits up to a second for the comparison that it requests.
-        const MAX_ATTEMPT_COUNT: usize = 6;
+        // Exceeds the time after which relays count as unreachable.
+        const MAX_ATTEMPT_COUNT: usize = 12;
+        const RETRY_DELAY: Duration = Duration::from_secs(1);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             let name = name.clone();
             let try_rename = move |engine: &mut Engine| match engine.prepare_rename(group_id)? {
                 true => engine.rename_group(group_id, &name).map(|()| true),
                 false => Ok(false),
             };
+            // The reply to an attempt waits for the comparison that it requests.
             if attempt_index > 0 {
-                self.wait_for_precondition(Precondition::CatchUp).await?;
+                let delay = if attempt_index == 1 { Duration::ZERO } else { RETRY_DELAY };
+                self.wait_for_precondition(Precondition::Delay(delay)).await?;
             }
             if self.call(try_rename).await? {
                 return Ok(());

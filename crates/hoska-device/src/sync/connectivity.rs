@@ -15,7 +15,7 @@ pub struct Connectivity {
     pub round_trip_ms: Option<u64>,
     /// Whether every topic has been compared with a holder and nothing remains to download.
     pub is_caught_up: bool,
-    /// Whether idle connections are checked only once a minute.
+    /// Whether an idle edge is checked only once a minute.
     pub is_low_power: bool,
     /// The events that the catch-up has found and not yet downloaded.
     pub backlog_remaining: u64,

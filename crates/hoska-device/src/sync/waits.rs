@@ -17,6 +17,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Precondition {
     /// The catch-up of all topics, so that a revocation's cutoffs cover what relays have.
     CatchUp,
+    /// The end of a delay, after which the caller checks a condition of its own again.
+    Delay(Duration),
     /// A lookup in each inbox, so that a grant admits no revoked device.
     Lookups(Vec<RevocationInbox>),
 }
@@ -45,6 +47,8 @@ struct Wait {
     pending_users: BTreeSet<UserId>,
     outcomes: LookupOutcomes,
     started_at: Time,
+    /// The only condition, if it is set.
+    end_time: Option<Time>,
     callback: WaitCallback,
 }
 
@@ -56,15 +60,17 @@ impl Waits {
         lookups: &mut Lookups,
         now: Time,
     ) {
-        let (needs_catch_up, inboxes) = match precondition {
-            Precondition::CatchUp => (true, Vec::new()),
-            Precondition::Lookups(inboxes) => (false, inboxes),
+        let (needs_catch_up, end_time, inboxes) = match precondition {
+            Precondition::CatchUp => (true, None, Vec::new()),
+            Precondition::Delay(delay) => (false, Some(now + delay), Vec::new()),
+            Precondition::Lookups(inboxes) => (false, None, inboxes),
         };
         self.waits.push(Wait {
             needs_catch_up,
             pending_users: inboxes.iter().map(RevocationInbox::user_id).collect(),
             outcomes: LookupOutcomes::new(),
             started_at: now,
+            end_time,
             callback,
         });
         inboxes.into_iter().for_each(|inbox| lookups.start_lookup(inbox));
@@ -87,7 +93,8 @@ impl Waits {
             (state == ConnectionState::Connecting).then(|| self.connecting_since.unwrap_or(now));
         self.connecting_since = connecting_since;
         let has_ended = |wait: &mut Wait| {
-            let is_satisfied = wait.pending_users.is_empty()
+            let is_satisfied = wait.end_time.is_none()
+                && wait.pending_users.is_empty()
                 && (!wait.needs_catch_up || state == ConnectionState::CaughtUp);
             is_satisfied
                 || state == ConnectionState::Offline
@@ -105,6 +112,7 @@ impl Waits {
 
 impl Wait {
     fn get_deadline(&self, connecting_since: Option<Time>) -> Time {
-        self.started_at.min(connecting_since.unwrap_or(Time::MAX)) + WAIT_TIMEOUT
+        self.end_time
+            .unwrap_or(self.started_at.min(connecting_since.unwrap_or(Time::MAX)) + WAIT_TIMEOUT)
     }
 }

@@ -32,7 +32,7 @@ fn iter_idle_times() -> impl Iterator<Item = Duration> {
 
 #[test]
 fn idle_device_in_fifty_groups_stays_within_its_hourly_traffic() {
-    for (is_low_power, max_length) in [(false, 120_000), (true, 40_000)] {
+    for (is_low_power, max_length) in [(false, 210_000), (true, 165_000)] {
         let mut world = World::new(3);
         let topics = Vec::from_iter((0..50).map(|seed| History::new(seed, 0).topic));
         let device = world.add_device(LinkProfile::SLOW, &topics);
@@ -72,14 +72,19 @@ fn silent_edge_of_an_idle_device_delays_a_message_as_little_in_either_mode() {
 
 #[test]
 fn silent_loss_of_both_connections_is_repaired_within_the_promise() {
-    for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
+    let profiles = [LinkProfile::REFERENCE, LinkProfile::SLOW];
+    for (profile, is_low_power) in profiles.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let latencies = Vec::from_iter(iter_idle_times().map(|idle_time| {
             let (mut world, mut history, [sender, member]) = start_world(profile, idle_time);
+            if is_low_power {
+                world.set_low_power(member, true);
+                world.run_for(PROMISE + idle_time);
+            }
             world.cut_connections(member);
             world.get_replica(sender).queue_uploads(&history.add_messages(1));
             world.wait_for_history(member, &history, PROMISE)
         }));
-        println!("{profile:?}: {latencies:?}");
+        println!("{profile:?}, is_low_power {is_low_power}: {latencies:?}");
     }
 }
 
@@ -113,20 +118,6 @@ fn silent_standby_beside_an_omitting_edge_is_replaced_within_the_promise() {
 }
 
 #[test]
-fn leaving_low_power_mode_checks_the_connections_at_once() {
-    let (mut world, mut history, [sender, member]) =
-        start_world(LinkProfile::REFERENCE, Duration::ZERO);
-    world.set_low_power(member, true);
-    world.run_for(PROMISE);
-    world.cut_connections(member);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
-    world.run_for(2 * PROMISE);
-    assert!(!world.devices[member].replica.has_events(&history.events));
-    world.set_low_power(member, false);
-    assert!(world.wait_for_history(member, &history, PROMISE) < Duration::from_secs(2));
-}
-
-#[test]
 fn device_redials_the_only_two_relays_after_a_change_of_address() {
     let (mut world, mut history) = (World::new(2), History::new(1, 10));
     let sender = world.add_sender(&history);
@@ -138,4 +129,28 @@ fn device_redials_the_only_two_relays_after_a_change_of_address() {
     world.run_for(PROMISE);
     let connectivity = world.get_connectivity(member);
     assert!(connectivity.standby.is_some() && connectivity.standby != connectivity.edge);
+}
+
+#[test]
+fn device_without_an_edge_is_not_caught_up() {
+    let (mut world, _, [_, member]) = start_world(LinkProfile::REFERENCE, Duration::ZERO);
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_until(3 * PROMISE, |world| world.get_connectivity(member).edge.is_none());
+    assert!(!world.get_connectivity(member).is_caught_up);
+}
+
+/// An expected failure: K66 of the README's known issues.
+#[test]
+#[should_panic(expected = "condition did not hold within 10s")]
+fn event_that_both_connections_hide_arrives_within_the_promise() {
+    let (mut world, mut history, [sender, member]) =
+        start_world(LinkProfile::REFERENCE, Duration::ZERO);
+    let connectivity = world.get_connectivity(member);
+    for id in [connectivity.edge, connectivity.standby] {
+        let index = world.find_relay(id.unwrap());
+        omit_live_events(&mut world.relays[index]);
+    }
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_until_saved(sender, PROMISE / 2);
+    world.wait_for_history(member, &history, PROMISE);
 }

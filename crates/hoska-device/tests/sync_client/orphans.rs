@@ -70,3 +70,15 @@ fn thread_above_a_missing_parent_arrives_at_the_rate_of_the_link() {
     println!("{elapsed:?}");
     assert_eq!(world.devices[device].replica.duplicate_count, 0);
 }
+
+#[test]
+fn connected_time_is_reported_before_an_arrival_can_start_a_delay() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    world.get_replica(member).backoff = Some(Duration::from_secs(1000));
+    world.run_for(Duration::from_secs(100));
+    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.wait_for_history(member, &history, PROMISE);
+    assert!(world.devices[member].replica.backoff < Some(Duration::from_secs(901)));
+}

@@ -45,6 +45,13 @@ impl Group {
         (rank + 1).ilog2() == request.attempt % slice_count
     }
 
+    /// Returns whether a request of `attempt` selects only devices that an attempt from
+    /// `first_attempt` on has selected, and a later one will select them all.
+    pub fn repeats_responders(&self, first_attempt: u32, attempt: u32) -> bool {
+        let slice_count = self.get_current_view().iter_roster().len().max(1).ilog2() + 1;
+        (first_attempt + slice_count..FIRST_UNRANKED_ATTEMPT).contains(&attempt)
+    }
+
     /// Returns the answer to a former member, or `None` if `user` is a member or has no removal or leave.
     pub fn build_removal_report(&self, user: UserId) -> Option<RemovalReport> {
         if self.get_current_view().find_member(user).is_some() || self.count_removals(user) == 0 {

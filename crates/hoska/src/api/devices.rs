@@ -50,7 +50,7 @@ pub struct DeviceReset {
 /// How often a device checks its idle connections.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct PowerMode {
-    /// Once a minute, instead of every few seconds. It suits an application in the background.
+    /// Only one of the two every few seconds. It suits an application in the background.
     pub is_low_power: bool,
 }
 

@@ -23,7 +23,7 @@ pub struct DeviceCommand {
     /// Make no connections to relays
     #[arg(long)]
     offline: bool,
-    /// Check idle connections once a minute, which saves battery and data but notices their loss later
+    /// Check only one of the two idle connections every few seconds, which saves a fifth of the data
     #[arg(long)]
     low_power: bool,
     /// Let other devices synchronize directly, for example on 0.0.0.0:7450

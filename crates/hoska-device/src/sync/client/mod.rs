@@ -238,7 +238,7 @@ impl Client {
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
             // The round of an incomplete holder can end while that of another still downloads.
-            is_caught_up: self.is_caught_up && backlog_remaining == 0,
+            is_caught_up: is_connected && self.is_caught_up && backlog_remaining == 0,
             is_low_power: self.links.is_low_power,
             backlog_remaining,
             backlog_downloaded: self.reconciler.downloaded_count,
@@ -258,6 +258,10 @@ impl Client {
             self.is_caught_up,
             now,
         )?;
+        // A full store must still take the essential arrivals.
+        if let Err(error) = self.report_connected_time(replica, now) {
+            self.record_store_error(&error);
+        }
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
             self.reconciler.check_pages(replica, now)?;

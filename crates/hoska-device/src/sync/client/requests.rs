@@ -18,6 +18,8 @@ use crate::sync::{ConnectionId, Time};
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The most connected time that a restart can lose, while something is missing.
 const MAX_UNREPORTED_TIME: Duration = Duration::from_mins(5);
+/// The most by which a new delay is shortened. It also bounds the commits that prevent more.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
 
 impl Client {
     pub(super) fn request_missing(
@@ -34,23 +36,45 @@ impl Client {
             return Ok(());
         };
         if self.unreported_time >= delay {
-            let mut topics_lacking_keys = BTreeSet::new();
-            for request in replica.poll_requests(self.unreported_time)? {
-                topics_lacking_keys.extend(find_repeated_key_request(&request));
-                if !self.is_premature(&request)
-                    && let Some(request) = self.remove_unanswered_ids(request)
-                {
-                    self.send_request(request, now);
-                }
-            }
-            self.unreported_time = Duration::ZERO;
-            for topic in topics_lacking_keys {
-                self.reconciler.request_wraps(replica, topic)?;
-            }
+            self.poll_requests(replica, now)?;
         }
         let delay = get_poll_delay(replica);
         self.request_time = delay.map(|delay| now + delay.saturating_sub(self.unreported_time));
         Ok(())
+    }
+
+    /// Brings the replica's clock up to date before an arrival or a group's work starts a delay, which
+    /// the time that has already passed would otherwise end.
+    pub(super) fn report_connected_time(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        let has_work = !self.arrivals.is_empty() || !replica.get_groups_with_drafts().is_empty();
+        if has_work
+            && self.request_time.is_some()
+            && self.unreported_time > MAX_CLOCK_LAG
+            && self.store_retry_time.is_none()
+        {
+            self.poll_requests(replica, now)?;
+        }
+        Ok(())
+    }
+
+    fn poll_requests(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+        let mut topics_lacking_keys = BTreeSet::new();
+        for request in replica.poll_requests(self.unreported_time)? {
+            topics_lacking_keys.extend(find_repeated_key_request(&request));
+            if !self.is_premature(&request)
+                && let Some(request) = self.remove_unanswered_ids(request)
+            {
+                self.send_request(request, now);
+            }
+        }
+        self.unreported_time = Duration::ZERO;
+        topics_lacking_keys
+            .into_iter()
+            .try_for_each(|topic| self.reconciler.request_wraps(replica, topic))
     }
 
     /// Returns whether a running round may still bring the events. After an outage every device

@@ -27,6 +27,9 @@ const MAX_TRIAL_LISTENER_COUNT: usize = 2;
 /// busy relays. A trial that does not help therefore costs a small share of the backlog's time.
 const HANDSHAKE_WAIT_RATIO: u32 = 4;
 
+/// A home that no connection reaches has usually failed, and is dialed only if that lasts.
+const FAILED_HOME_DELAY: Duration = Duration::from_secs(3);
+
 /// The reasons for listeners that do not follow from the connections alone.
 pub(super) struct Demand {
     /// Since when work has been waiting without a new listener, and when it last did.
@@ -34,10 +37,10 @@ pub(super) struct Demand {
     is_work_waiting: bool,
     /// Each doubles the wait for the next.
     trials: RecentCount,
-    /// The running homes that only one connection reaches. If the edge or the standby is a dishonest
+    /// The homes that at most one connection reaches. If the edge or the standby is a dishonest
     /// home of the same topic, it withholds their events from the device and from the third home.
     cut_homes: BTreeSet<RelayId>,
-    /// `None` while the connections agree on which relays they reach.
+    /// `None` while the connections reach every relay.
     pub cut_homes_update_time: Option<Time>,
 }
 
@@ -82,13 +85,15 @@ impl Links {
         // Live events that queue at a slow edge are known to no request if the standby omits them.
         let is_receiving = self.iter_subscribed().next().is_some_and(|(_, edge)| edge.is_receiving);
         self.demand.record_work(is_work_waiting || is_receiving, now);
-        let relays = self.iter_reported_relays().filter(|relay| self.is_reached(relay, now));
-        let relays = BTreeSet::from_iter(relays.copied());
-        // Connections report a failed relay closer together than this.
-        let next_time = now + MIN_TIMEOUT;
+        let relays = BTreeSet::from_iter(self.iter_reported_relays().copied());
+        // Connections report a failed relay closer together than the shorter delay.
+        let is_reached = relays.iter().any(|relay| self.is_reached(relay, now));
+        let next_time = now + if is_reached { MIN_TIMEOUT } else { FAILED_HOME_DELAY };
+        let update_time = self.demand.cut_homes_update_time.get_or_insert(next_time);
+        *update_time = next_time.min(*update_time);
         if relays.is_empty() {
             (self.demand.cut_homes, self.demand.cut_homes_update_time) = (relays, None);
-        } else if now >= *self.demand.cut_homes_update_time.get_or_insert(next_time) {
+        } else if now >= *update_time {
             let is_connected = |home: &RelayId| {
                 self.iter_subscribed()
                     .take(MAIN_CONNECTION_COUNT)

@@ -205,22 +205,44 @@ mod tests {
     use super::*;
     use crate::{Engine, Environment};
 
-    #[test]
-    fn orphans_are_listed_in_bounded_steps_and_once_per_pass() {
-        const EPOCH_COUNT: u8 = 20;
+    const TOPIC: Topic = Topic([1; 32]);
+
+    /// Returns an engine with `orphan_count` imported orphans in each of the epochs from 1.
+    fn import_orphans(epoch_count: u8, orphan_count: u64) -> (Engine, tempfile::TempDir) {
         let [root, store] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let relays = ["a.invalid:1", "b.invalid:1", "c.invalid:1"].map(RelaySpec::new);
         let network = Operator::create(root.path(), &relays).unwrap().issue_credential();
         let (mut engine, _) =
             Engine::create_user(store.path(), network, "ana", Environment::default()).unwrap();
-        let (topic, class) = (Topic([1; 32]), Class::Message);
-        for epoch in 1..=EPOCH_COUNT {
+        let (topic, class) = (TOPIC, Class::Message);
+        for epoch in 1..=epoch_count {
             let seal = Seal::Member { key_id: EventId([epoch; 32]) };
             let (epoch, dependencies) = (epoch.into(), Vec::new());
             let header = Header { topic, class, epoch, seal, dependencies, nonce: [0; 24] };
             let build = |index: u64| Envelope::assemble(&header, &index.to_be_bytes().repeat(8));
-            engine.import((0..500).map(|index| build(index).unwrap()).collect()).unwrap();
+            engine.import((0..orphan_count).map(|index| build(index).unwrap()).collect()).unwrap();
         }
+        (engine, store)
+    }
+
+    /// An expected failure: N77 of the README's known issues.
+    #[test]
+    #[should_panic(expected = "IDs were listed in one step")]
+    fn orphans_of_one_epoch_are_listed_in_bounded_steps() {
+        let (mut engine, _store) = import_orphans(1, 2 * MAX_SKIPPED_COUNT as u64);
+        let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
+        let repair = Repair { ids: None, includes_orphans: true, relay: None };
+        publisher.queue_repair(TOPIC, Class::Message, 1, repair);
+        publisher.load_repair(&mut engine).unwrap();
+        let count = publisher.repairs.values().flat_map(|repair| &repair.ids).flatten().count();
+        assert!(count <= MAX_SKIPPED_COUNT, "over {count} IDs were listed in one step");
+    }
+
+    #[test]
+    fn orphans_are_listed_in_bounded_steps_and_once_per_pass() {
+        const EPOCH_COUNT: u8 = 20;
+        let (mut engine, _store) = import_orphans(EPOCH_COUNT, 500);
+        let (topic, class) = (TOPIC, Class::Message);
         let queue_epochs = |publisher: &mut Publisher| {
             for epoch in 1..=EPOCH_COUNT {
                 let repair = Repair { ids: None, includes_orphans: true, relay: None };
