@@ -11,7 +11,7 @@ Rows K60, K62, K63, K64, K65, K66, K71, K72 and K73, rank 2. Status: partly fixe
 | K63 | Low-power mode checked its connections once a minute. | The device pings its standby after 5 s of silence, in both modes. | `silent_loss_of_both_connections_is_repaired_within_the_promise` |
 | K64 | If only the device's packets are lost, one more heartbeat arrives on each connection, so it noticed after 13 s. | The same ping, which needs both directions | `regressions/only-relay-damages-an-unsaved-event` |
 | K62 | The only copy was on a home that both connections reported as unreachable, and the device did not dial it. | After 3 s it dials such a home every 6 s, if it is connected to another home of that group. | `regressions/member-carries-an-event-from-a-cut-home` |
-| K60 | A relay corrupted fragments, and the device downloaded the same 64 KB from it again and again. A late offer repeated a finished download. | A download that has failed has one supplier, which is disconnected if it fails again. Late offers are withdrawn. | `regressions/late-behind-a-corrupting-relay-on-2g` |
+| K60 | A relay corrupted fragments, and the device downloaded the same 64 KB from it again and again. A late offer repeated a finished download. | A download that has failed has one supplier, which is disconnected if it fails again. Late offers are withdrawn. | `known-failures/late-behind-a-corrupting-relay-on-2g`, still late with 1 of 24 seeds, because finding the supplier costs two downloads |
 | K60 | The introductions in four members' key requests filled a 30 kbit/s link. | Attempts that repeat their responders have none. | `regressions/late-key-on-a-narrow-link` |
 
 **Cost.** An idle device uses 208 KB per hour instead of 110, and 164 instead of 23 in low-power mode, whose radio no longer sleeps. No device can
@@ -26,6 +26,6 @@ a cache made the window grow, so that the next 64 KB came in one frame.
 | Row | How it shows, and the cause | Expected failure |
 |---|---|---|
 | K66 | Edge and standby both hide an event. That gives the device the same input as a quiet group, and only comparing every group with a third relay every few seconds could tell. | `event_that_both_connections_hide_arrives_within_the_promise` |
-| K60, K71, K73 | With several faults, timeouts and repeated uploads add up. Ten 16 KB uploads on 2G beside a dropping relay are up to 3 s late. Not attempted. | `known-failures/seed-1002003447` |
+| K60, K71, K73 | With several faults, timeouts and repeated uploads add up. Ten 16 KB uploads on 2G beside a dropping relay are up to 3 s late. Not attempted. | `known-failures/`: `seed-1002003447`, and with 1 or 2 of 24 seeds `seed-2000040970`, `seed-81874` and `seed-1000012285` |
 | K72 | An edge omits events while the other relays are down, and only the repetition every 6 to 30 s finds the gap. Not attempted. | None |
-| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. | `scenarios/slow-link-drafts.toml`, not in CI |
+| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. With fewer unsent bytes at the relay, 55 of 212 were still late, by up to 21 s. | `scenarios/slow-link-drafts.toml`, not in CI |
