@@ -225,20 +225,21 @@ fn removal_marks_later_messages_while_two_relays_are_down() {
 
 #[test]
 fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
-    let mut run = Run::start(3, 2);
-    // The grant and the invitation leave one after the other.
-    let uplink_bytes_per_second = 1000.try_into().unwrap();
-    let link = hoska_sim::scenario::LinkProfile {
-        uplink_bytes_per_second,
-        ..hoska_sim::scenario::LinkProfile::MOBILE_2G
-    };
-    run.apply(Step::SetLink(hoska_sim::scenario::Node::Device(0), Some(link)));
-    run.apply(Step::Grant { device: 0, group: 0, target: 2, is_admin: false });
-    run.wait_until(|run| run.is_in_roster(1, 0, 2));
-    run.apply(Step::Destroy(0));
-    let message = run.send(1);
-    run.finish();
-    assert_eq!(run.list_shown(2), [message]);
+    use hoska_sim::scenario::{LinkProfile, Node};
+
+    for seed in 0..6 {
+        let mut run = Run::start_with(&Setup { seed, ..Setup::default() }, 3, 2);
+        let uplink_bytes_per_second = 1000.try_into().unwrap();
+        let link = LinkProfile { uplink_bytes_per_second, ..LinkProfile::MOBILE_2G };
+        run.apply(Step::SetLink(Node::Device(0), Some(link)));
+        run.apply(Step::Grant { device: 0, group: 0, target: 2, is_admin: false });
+        run.wait_until(|run| run.is_in_roster(1, 0, 2));
+        assert!(run.get_status(2).applied > 0, "seed {seed}: the joiner has no invitation");
+        run.apply(Step::Destroy(0));
+        let message = run.send(1);
+        run.finish();
+        assert_eq!(run.list_shown(2), [message]);
+    }
 }
 
 /// An expected failure (K37, K68): a lookup reads the whole inbox, and drafts wait for it.
