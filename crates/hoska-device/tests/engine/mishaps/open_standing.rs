@@ -247,3 +247,26 @@ fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
     assert_eq!(carol.get_texts(group), ["expired"]);
     assert_eq!(carol.get_late_texts(group), NO_TEXTS, "N15");
 }
+
+#[test]
+#[should_panic(expected = "void promotion")]
+fn stale_removal_and_resignation_mark_no_saved_message_of_a_joiner() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut senior, mut junior, mut other, mut joiner] =
+        ["alice", "senior", "junior", "other", "joiner"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut senior, &mut junior, &mut other]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut phone, &mut senior, Role::Admin);
+    add_member(relay, group, &mut senior, &mut joiner, Role::Member);
+    save_text(relay, group, &mut joiner, "saved");
+    // The rotation gives the next promotion a higher epoch.
+    laptop.remove(group, &mut other);
+    laptop.set_role(group, junior.get_user_id(), Role::Admin).unwrap();
+    laptop.export();
+    laptop.remove(group, &mut senior);
+    let user_id = laptop.get_user_id();
+    laptop.set_role(group, user_id, Role::Member).unwrap();
+    relay.connect(&mut [&mut laptop, &mut junior, &mut phone, &mut joiner]);
+    assert_eq!(junior.get_texts(group), ["saved"]);
+    assert_eq!(junior.get_late_texts(group), NO_TEXTS, "void promotion");
+}
