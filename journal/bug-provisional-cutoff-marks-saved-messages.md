@@ -25,6 +25,8 @@ One outside the frontier was replaced only once per user, because each replaceme
 | A time in the final cutoff too | A fast clock would mark saved messages for good. So a late message that is saved before the relays return ends unmarked. |
 
 **Cost.** An excluded device that sets its clock back is unmarked until the final cutoff, which a group without relays never gets. A cutoff has about 45 more bytes.
+An independent tester (a model) showed this with a clock that is an hour slow; `repro/history/slow_clock_leaves_late_messages_unmarked` is an expected failure. That message has the same
+bytes as one that was saved an hour before the removal. The fix stays, because the old rule hid saved alarms with correct clocks. A second offline revocation before an export also moves the time for the first.
 
 **What remains of K26.** Both cases end at an admin's next sync.
 
