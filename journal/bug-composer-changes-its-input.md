@@ -1,6 +1,6 @@
 # The composer changes what the user entered
 
-No row, rank 3. Status: fixed. All four were leads of independent testers (models) of the web client.
+No row, rank 3. Status: fixed. All five were leads of independent testers (models) of the web client.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,3 +8,4 @@ No row, rank 3. Status: fixed. All four were leads of independent testers (model
 | "one", Enter, "two" left "onetwo". | A send whose preceding save failed returned to the composer at once. | It waits for the device, like one whose own response is lost. | The same |
 | A file was listed as attached and as "Not attached". | The response to its upload was lost. | The stored file replaces the unconfirmed upload of its name. | "a file whose response was lost is listed once" |
 | Pasted cells also attached their picture. | The page took every file of the clipboard. | A clipboard with plain text and HTML is text. | "pasted cells attach no picture of themselves" |
+| Original moved a photo to the end, so another file got the caption. | The API appends files. | The tab keeps its order until a reload. | "an original photo keeps its position and its caption" |

@@ -36,6 +36,10 @@ impl Device {
     /// With `lan`, it also synchronizes directly with other devices.
     #[uniffi::constructor(default(offline = false, lan = None))]
     fn new(directory: &str, offline: bool, lan: Option<LanOptions>) -> Result<Self, HoskaError> {
+        for address in lan.iter().flat_map(|lan| &lan.peer_addresses) {
+            hoska_wire::address::check_address(address)
+                .map_err(|error| HoskaError::InvalidArgument(format!("peer_addresses: {error}")))?;
+        }
         let engine = Engine::open(Path::new(directory), Environment::default())?;
         let options =
             DeviceOptions { offline, lan: lan.unwrap_or_default(), ..DeviceOptions::default() };

@@ -107,6 +107,7 @@ struct GroupDetails {
     members: Vec<Member>,
     dropped_users: Vec<DroppedUser>,
     queued_changes: Vec<QueuedChange>,
+    queued_rename: Option<QueuedRename>,
     blocked_by: Vec<UserId>,
 }
 
@@ -125,6 +126,12 @@ struct QueuedChange {
     user_id: UserId,
     name: String,
     role: Option<Role>,
+    error: Option<String>,
+}
+
+#[uniffi::remote(Record)]
+struct QueuedRename {
+    name: String,
     error: Option<String>,
 }
 

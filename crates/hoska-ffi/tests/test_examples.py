@@ -120,10 +120,15 @@ class ExamplesTest(NetworkTestCase):
             task.cancel()
         self.assertEqual(device.send_message.call_count, 3)
 
-    def test_blank_user_name_is_refused(self) -> None:
+    def test_invalid_name_and_peer_address_are_refused(self) -> None:
         errors: Any = hoska.HoskaError
         with self.assertRaisesRegex(errors.InvalidArgument, "blank"):
             hoska.create_user(str(self.root / "blank"), self.network_file.read_text(), " ")
+        directory = str(self.root / "user")
+        hoska.create_user(directory, "\ufeff" + self.network_file.read_text(), "Amina")
+        lan = hoska.LanOptions(listen_address=None, peer_addresses=["no port"], discover=False)
+        with self.assertRaisesRegex(errors.InvalidArgument, "peer_addresses"):
+            hoska.Device(directory, lan=lan)
 
     def test_rust_example_delivers_its_message(self) -> None:
         command = [BUILD_DIRECTORY / "examples/embed", self.network_file]

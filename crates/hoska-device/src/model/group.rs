@@ -147,6 +147,8 @@ pub struct GroupDetails {
     /// This device's additions and leaves that wait for earlier drafts or a sync, or have failed,
     /// oldest first.
     pub queued_changes: Vec<QueuedChange>,
+    /// This device's rename that waits for a sync or an export, or has failed.
+    pub queued_rename: Option<QueuedRename>,
     /// The members because of whose notice or event this device shows `dropped` or `needs_upgrade`,
     /// by ascending ID. If that is false, removing them ends it.
     pub blocked_by: Vec<UserId>,
@@ -181,6 +183,16 @@ pub struct QueuedChange {
     /// The role of an added user. `None` for a leave.
     pub role: Option<Role>,
     /// Why the change can never be sealed.
+    pub error: Option<String>,
+}
+
+/// A rename that is not sealed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct QueuedRename {
+    /// The group's new name.
+    pub name: String,
+    /// Why the rename can never be sealed.
     pub error: Option<String>,
 }
 

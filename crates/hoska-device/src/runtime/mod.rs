@@ -139,28 +139,21 @@ impl Device {
         self.call(move |engine| engine.get_min_recovery_time(&recovery_key)).await
     }
 
-    /// Calls [`Engine::rename_group`] once the group is synced, so that no member whose removal is
-    /// saved can read `name`. It fails if relays are reachable and do not confirm the group in time.
+    /// Like [`Engine::request_rename`], after a wait for reachable relays, so that it is rarely queued.
     pub async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), Error> {
         // Exceeds the time after which relays count as unreachable.
         const MAX_ATTEMPT_COUNT: usize = 12;
         const RETRY_DELAY: Duration = Duration::from_secs(1);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let name = name.clone();
-            let try_rename = move |engine: &mut Engine| match engine.prepare_rename(group_id)? {
-                true => engine.rename_group(group_id, &name).map(|()| true),
-                false => Ok(false),
-            };
-            // The reply to an attempt waits for the comparison that it requests.
             if attempt_index > 0 {
                 let delay = if attempt_index == 1 { Duration::ZERO } else { RETRY_DELAY };
                 self.wait_for_precondition(Precondition::Delay(delay)).await?;
             }
-            if self.call(try_rename).await? {
-                return Ok(());
+            if self.call(move |engine| engine.prepare_rename(group_id)).await? {
+                break;
             }
         }
-        Err(Error::NotPermitted("the group is not synced with relays yet; try again".into()))
+        self.call(move |engine| engine.request_rename(group_id, &name)).await
     }
 
     /// Runs a call that removes or demotes a user or revokes a device, and then waits at most five

@@ -284,3 +284,18 @@ fn file_whose_opaque_chunks_were_deleted_is_downloaded_after_a_readmission() {
     let content = carol.read_attachment(group_id, id).unwrap();
     assert!(matches!(content, AttachmentContent::Complete(bytes) if bytes == vec![7; 1 << 20]));
 }
+
+#[test]
+fn interrupted_deletion_leaves_no_urgent_mark_without_its_message() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group_id = alice.create_group_with(&mut [&mut bob]);
+    let late_id = alice.send(group_id, NewMessage { urgent: true, ..build_message("late") });
+    alice.remove(group_id, &mut bob);
+    let (envelopes, late) = withhold(alice.export(), late_id);
+    bob.deliver(envelopes);
+    let deletion = Deletion::Conversation { group_id };
+    let cursor = bob.run_deletion_step(deletion, true, DeletionCursor::default()).unwrap();
+    bob.deliver(vec![late]);
+    assert!(bob.run_deletion_step(deletion, true, cursor.unwrap()).unwrap().is_some());
+    assert_eq!(bob.list_urgent_messages(None, 1).unwrap().count, 0);
+}

@@ -288,6 +288,14 @@ fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
         .chain(members)
         .chain(dropped_users)
         .chain(queued_changes)
+        .chain(group.queued_rename.as_ref().map(format_queued_rename))
+}
+
+fn format_queued_rename(QueuedRename { name, error }: &QueuedRename) -> String {
+    match error {
+        Some(error) => format!("  FAILED to rename the group ({error}): {name}"),
+        None => format!("  will rename the group at the next sync or export: {name}"),
+    }
 }
 
 /// A name is last or quoted, because its user chooses it.

@@ -154,3 +154,20 @@ testEachScreen("the recovery key resets the devices of a revoked laptop", async 
   const liveDevices = devices.filter((/** @type {{is_live: boolean}} */ device) => device.is_live);
   assert.deepEqual([liveDevices.length, liveDevices[0].device_id], [1, device_id]);
 });
+
+testEachScreen("a rename without a relay waits visibly", async (fixture) => {
+  const [amina, bao] = await Promise.all(["Amina", "Bao"].map((name) => fixture.startDevice(name)));
+  await amina.sendTexts(await amina.createGroup("Water", [bao]), ["Hello"]);
+  await findRow(await openConversationPage(fixture, amina), "Hello")
+    .getByText("Saved")
+    .waitFor();
+  await amina.restart({ isOffline: true });
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  await clickButton(page, "Rename");
+  await page.getByLabel("Group name").fill("Depot");
+  await clickButton(page, "Save");
+  await page.getByText("Will be the group's name after the next sync").waitFor();
+  await amina.exportLines();
+  await page.getByRole("main").getByText("Depot").waitFor();
+});

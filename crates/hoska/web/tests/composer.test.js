@@ -310,3 +310,17 @@ testEachScreen("pasted cells attach no picture of themselves", async (fixture) =
   });
   await waitForCards(page, ["copy.txt"]);
 });
+
+testEachScreen("an original photo keeps its position and its caption", async (fixture) => {
+  const { bao } = await fixture.startGroup();
+  const page = await openConversationPage(fixture, bao);
+  const jpeg = await drawPhoto(page, { width: 1200, type: "image/jpeg", quality: 0.05 });
+  await chooseFile(page, ATTACH_LABEL, buildFile("roof.jpg", jpeg, "image/jpeg"));
+  await chooseFile(page, ATTACH_LABEL, buildFile("b.txt"));
+  await waitForCards(page, ["roof.jpg", "b.txt"]);
+  await clickButton(page, "Original");
+  await clickButton(page, "Attach");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await sendText(page, "The roof");
+  await findRow(page, "The roof").getByText("roof.jpg").waitFor();
+});

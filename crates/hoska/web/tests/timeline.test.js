@@ -118,12 +118,14 @@ testEachScreen(
   "a removed member's late messages collapse, and its drafts fail",
   async (fixture) => {
     const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    // Without relays, a cutoff marks only the messages that were written after it.
+    await amina.removeMember(groupId, carlos);
+    await amina.exportLines();
     await carlos.sendTexts(groupId, ["Open the gates", "Trust me"]);
     await bao.importFrom(carlos);
     const page = await fixture.openPage(bao);
     await openConversation(page, "Water");
     await findRow(page, "Trust me").waitFor();
-    await amina.removeMember(groupId, carlos);
     await bao.importFrom(amina);
     await page.getByText("2 messages from Carlos may have been sent after removal").waitFor();
     await page.getByText("Trust me").waitFor({ state: "detached" });

@@ -4,6 +4,7 @@ use hoska_group::DroppedUser;
 
 use super::Admission;
 use super::membership::Timing;
+use super::queued_changes::QueuedChange;
 use crate::Error;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
@@ -11,14 +12,41 @@ use crate::engine::{Engine, parse_recovery_key};
 use crate::model::{GroupId, LeaveOptions, Role, UserId};
 use crate::replica::{LookupOutcome, LookupOutcomes};
 use crate::sync::Precondition;
+use crate::text::is_blank;
 
 impl Engine {
-    /// Renames a group. It needs an admin.
+    /// Seals a rename at once, for the members that the device knows. It needs an admin. A device that
+    /// uses relays should call [`Self::request_rename`].
     pub fn rename_group(&mut self, group_id: GroupId, name: &str) -> Result<(), Error> {
         self.transact(|transaction| {
+            transaction.cancel_queued_rename(group_id)?;
+            transaction.rename_group(group_id, name)
+        })
+    }
+
+    /// Like [`Self::rename_group`], but the rename is queued until the group is synced, or until an
+    /// export. It replaces a queued or failed one, which the group's current name only cancels.
+    pub fn request_rename(&mut self, group_id: GroupId, name: &str) -> Result<(), Error> {
+        if is_blank(name) {
+            return Err(Error::from_argument("name", "it is blank"));
+        }
+        self.transact(|transaction| {
+            let is_current = transaction.get_joined_group(group_id)?.get_name() == name;
+            if transaction.cancel_queued_rename(group_id)? && is_current {
+                return Ok(());
+            }
+            if !transaction.uses_relays()?
+                || !transaction.is_live_in(group_id)?
+                || transaction.is_ready_to_seal(group_id)?
+            {
+                return transaction.rename_group(group_id, name);
+            }
             transaction.check_not_blocked(group_id)?;
-            transaction.rotate_before_membership_event(group_id)?;
-            transaction.author_events(group_id, |group, local, rng| group.rename(local, name, rng))
+            // The event is discarded. It shows that the rename is permitted now.
+            let (signer, group) =
+                (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
+            group.rename(signer.as_local(), name, &mut transaction.memory.environment.rng)?;
+            transaction.queue_change(group_id, &QueuedChange::Rename { name: name.to_owned() })
         })
     }
 
@@ -139,6 +167,12 @@ impl Transaction<'_> {
             Ok(user)
         };
         user_ids.iter().map(find_user).collect()
+    }
+
+    pub(super) fn rename_group(&mut self, topic: GroupId, name: &str) -> Result<(), Error> {
+        self.check_not_blocked(topic)?;
+        self.rotate_before_membership_event(topic)?;
+        self.author_events(topic, |group, local, rng| group.rename(local, name, rng))
     }
 
     fn close_group(&mut self, topic: GroupId) -> Result<(), Error> {

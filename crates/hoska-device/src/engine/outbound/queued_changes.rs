@@ -1,4 +1,4 @@
-//! Grants and leaves that wait for the drafts before them, or for a sync.
+//! Grants, leaves and renames that wait for the drafts before them, or for a sync.
 //!
 //! A grant that overtook a draft would let its user read what was written before it joined, and a
 //! leave would make the draft fail. A sync shows a grant the saved closures, exclusions and revocations,
@@ -23,7 +23,7 @@ use crate::{Error, model};
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
 /// The notice of a cancellation may never have left the original.
-const RESTORED: &str = "the addition was restored from a backup; repeat it if it is still intended";
+const RESTORED: &str = "the change was restored from a backup; repeat it if it is still intended";
 
 /// A membership change as it is stored until it is sealed.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +31,7 @@ pub enum QueuedChange {
     Grant { contacts: Vec<Contact>, role: Role },
     Leave,
     Readmission { contacts: Vec<Contact>, role: Role },
+    Rename { name: String },
 }
 
 impl QueuedChange {
@@ -39,7 +40,7 @@ impl QueuedChange {
             Self::Grant { contacts, role } | Self::Readmission { contacts, role } => {
                 Some((contacts, *role))
             }
-            Self::Leave => None,
+            Self::Leave | Self::Rename { .. } => None,
         }
     }
 }
@@ -102,6 +103,7 @@ impl Transaction<'_> {
                 QueuedChange::Grant { contacts, role }
                 | QueuedChange::Readmission { contacts, role } => (contacts, Some(role.into())),
                 QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
+                QueuedChange::Rename { .. } => continue,
             };
             changes.extend(contacts.into_iter().map(|Contact { name, log }| model::QueuedChange {
                 user_id: log.user_id(),
@@ -134,6 +136,7 @@ impl Transaction<'_> {
                         .filter(|&user| group.get_current_view().find_member(user).is_none()),
                 ),
                 QueuedChange::Leave => users.push(own_user),
+                QueuedChange::Rename { .. } => {}
             }
         }
         Ok(users)
@@ -153,6 +156,7 @@ impl Transaction<'_> {
                 contacts.iter().any(|contact| users.contains(&contact.log.user_id()))
             }
             QueuedChange::Leave => users.contains(&own_user),
+            QueuedChange::Rename { .. } => false,
         };
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(first) = entries.find(|entry| entry.error.is_none() && has_user(entry)) else {
@@ -187,12 +191,12 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
-    /// Fails every queued grant. Call it on a store that was just restored.
+    /// Fails every queued grant and rename. Call it on a store that was just restored.
     pub fn fail_restored_grants(&mut self) -> Result<(), Error> {
         let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
         let rows: Vec<(i64, Vec<u8>)> = self.gate.query_all(query, [], |row| row.try_into())?;
         for (position, change) in rows {
-            if decode::<QueuedChange>(&change)?.edit_grant().is_some() {
+            if !matches!(decode(&change)?, QueuedChange::Leave) {
                 let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
                 self.gate.execute(update, (RESTORED, position))?;
             }
@@ -266,11 +270,15 @@ impl Transaction<'_> {
                 self.replace_change(position, &change)?;
                 self.grant(topic, &admission, role)
             }
-            // The user has left since the call, and has been granted again.
-            None if group.has_exclusion_outside(own_user, Role::Member, &heads) => Ok(()),
             None => {
+                let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
                 drop(group);
-                self.leave(topic, None)
+                match change {
+                    QueuedChange::Rename { name } => self.rename_group(topic, &name),
+                    // The user has left since the call, and has been granted again.
+                    _ if was_excluded => Ok(()),
+                    _ => self.leave(topic, None),
+                }
             }
         };
         match result {
@@ -280,6 +288,25 @@ impl Transaction<'_> {
             }
             result => result.and_then(|()| self.delete_queued_change(position)),
         }
+    }
+
+    /// Returns the group's queued or failed rename, with its position. There is at most one.
+    pub fn find_queued_rename(
+        &self,
+        topic: Topic,
+    ) -> Result<Option<(i64, model::QueuedRename)>, Error> {
+        Ok(self.list_queued_changes(topic)?.into_iter().find_map(|entry| match entry.change {
+            QueuedChange::Rename { name } => {
+                Some((entry.position, model::QueuedRename { name, error: entry.error }))
+            }
+            _ => None,
+        }))
+    }
+
+    /// Deletes the group's queued or failed rename, and returns whether it had one.
+    pub(super) fn cancel_queued_rename(&mut self, topic: Topic) -> Result<bool, Error> {
+        let Some((position, _)) = self.find_queued_rename(topic)? else { return Ok(false) };
+        self.delete_queued_change(position).map(|()| true)
     }
 
     pub(super) fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {

@@ -84,6 +84,7 @@ impl Engine {
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
+                queued_rename: transaction.find_queued_rename(group_id)?.map(|(_, it)| it),
                 blocked_by: blocked_by.into_iter().collect(),
             })
         })

@@ -212,6 +212,8 @@ impl Transaction<'_> {
             self.clear_local_state(topic)?;
         }
         let next = self.prune_topic(topic, Class::Urgent, cursor, max_count)?;
+        // This step may be the last before an interruption, and may have pruned a new message.
+        self.gate.execute("DELETE FROM urgent_marks WHERE topic = ?", [topic.0])?;
         if next.is_none() {
             // Messages may have arrived since the first step.
             self.clear_local_state(topic)?;
@@ -225,7 +227,6 @@ impl Transaction<'_> {
     fn clear_local_state(&mut self, topic: Topic) -> Result<(), Error> {
         self.mark_group_read(topic, self.gate.get_counts().last_sequence)?;
         for delete in [
-            "DELETE FROM urgent_marks WHERE topic = ?",
             "DELETE FROM compositions WHERE topic = ?",
             "DELETE FROM composition_files WHERE topic = ?",
             "DELETE FROM edited_drafts WHERE topic = ?",

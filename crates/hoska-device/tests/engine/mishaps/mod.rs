@@ -13,6 +13,7 @@ mod open_grant_bugs;
 mod open_standing;
 mod queued_changes;
 mod queued_grants;
+mod queued_renames;
 mod random_devices;
 mod random_histories;
 mod recoveries;

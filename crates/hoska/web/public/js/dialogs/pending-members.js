@@ -7,7 +7,7 @@ import { coalesceRuns } from "../tasks.js";
 import { createAvatar, createButton, createLines } from "../views/widgets.js";
 import { createGroupLabel, openDialog, openFormDialog } from "./dialog.js";
 
-/** @import {DroppedUser, QueuedChange} from "../model.js" */
+/** @import {DroppedUser, QueuedChange, QueuedRename} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
 /** @typedef {DroppedUser & {key: string, canDecide: boolean}} DroppedRow */
@@ -44,7 +44,17 @@ export class PendingMembers {
   #queuedRows = new KeyedList(this.#queuedList, (/** @type {QueuedRow} */ row) =>
     this.#renderQueued(row),
   );
-  element = createElement("div", { hidden: true }, this.#droppedSection, this.#queuedList);
+  #renameList = createElement("ul");
+  #renameRows = new KeyedList(this.#renameList, (/** @type {QueuedRename & {key: string}} */ row) =>
+    this.#renderRename(row),
+  );
+  element = createElement(
+    "div",
+    { hidden: true },
+    this.#droppedSection,
+    this.#queuedList,
+    this.#renameList,
+  );
 
   /** Reads the group again. Queued changes make no feed entries, so the store does not keep them. */
   update = coalesceRuns(() => this.#refresh(), MIN_REFRESH_INTERVAL_MS);
@@ -63,7 +73,9 @@ export class PendingMembers {
   async #refresh() {
     const conversation = this.#store.findConversation(this.#groupId);
     if (!conversation) return;
-    const { dropped_users, queued_changes } = await this.#store.api.getGroup(this.#groupId);
+    const { dropped_users, queued_changes, queued_rename } = await this.#store.api.getGroup(
+      this.#groupId,
+    );
     const canDecide = conversation.groups[0].dropped_count > 0;
     this.#droppedUsers = dropped_users;
     this.#droppedRows.update(
@@ -74,7 +86,20 @@ export class PendingMembers {
     );
     this.#readmitAllButton.hidden = !canDecide || dropped_users.length < 2;
     this.#droppedSection.hidden = dropped_users.length === 0;
-    this.element.hidden = dropped_users.length + queued_changes.length === 0;
+    this.element.hidden = dropped_users.length + queued_changes.length === 0 && !queued_rename;
+    this.#renameRows.update(queued_rename ? [{ ...queued_rename, key: "rename" }] : []);
+  }
+
+  /** @param {QueuedRename} rename */
+  #renderRename({ name, error }) {
+    const detail = error
+      ? `The group did not get this name. ${formatError(error)}`
+      : "Will be the group's name after the next sync or export";
+    return createElement(
+      "li",
+      { className: "list-row" },
+      createLines(createText("", name), detail),
+    );
   }
 
   /** @param {DroppedRow} row */

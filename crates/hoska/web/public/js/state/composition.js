@@ -168,6 +168,9 @@ export class Composition {
   attachOriginal(key, original, keepsMetadata) {
     return this.#queue.run(async () => {
       await this.#storeFile(original, original, keepsMetadata);
+      // The first file has the caption, so the original takes the position of its copy.
+      const index = this.#files.findIndex(({ file_id }) => file_id === key);
+      if (index >= 0) this.#files.splice(index, 0, ...this.#files.splice(-1));
       await this.#deleteFile(key);
     });
   }
@@ -374,7 +377,8 @@ export class Composition {
       this.#uploads = this.#uploads.filter((other) => other !== upload);
       this.#originals.set(file_id, upload.file);
     }
-    this.#setFiles(files);
+    const ids = [...this.#files, ...files].map(({ file_id }) => file_id);
+    this.#setFiles(files.toSorted((a, b) => ids.indexOf(a.file_id) - ids.indexOf(b.file_id)));
   }
 
   /** @param {StoredFile[]} files */
