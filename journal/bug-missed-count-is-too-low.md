@@ -35,6 +35,8 @@ now have records in the log too (`store/expiry_log.rs`), which compaction carrie
 
 Events that earlier releases deleted have only the old count, which is a lower bound. A device with one late message in such an epoch cannot tell
 whether the count includes it: the relay's store is the same if that message expired, and if another one did that the device has missed.
+A cutoff therefore marks nothing in an expired epoch without tombstones (`removal_marks_no_message_that_has_expired_without_a_tombstone`), at the cost that a removed
+member can backdate unmarked messages to it. The wrong count is the expected failure `message_that_has_expired_without_a_tombstone_is_counted_beside_a_late_one`.
 
 Tests: `tombstones_survive_compactions_and_the_loss_of_every_index`, `late_message_that_expires_after_its_epoch_is_counted`,
 `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,

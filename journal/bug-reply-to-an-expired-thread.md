@@ -18,5 +18,6 @@ Letting holders store a message below the horizon without its parent would need 
 ## What remains
 
 The reply waits, with the refusal shown, until a member that has the top of the thread is connected at the same time. If no such member is left, it is never saved. The homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
+The expected failure is `reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread`.
 
 Test: `reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered`.

@@ -62,6 +62,8 @@ pub struct Limits {
     pub max_held_per_topic: u64,
     /// The connected time after which events that wait for a missing root expire.
     pub orphan_lifetime: Duration,
+    /// The most held events that one transaction of a cascade releases.
+    pub max_released_count: usize,
 }
 
 impl Default for Limits {
@@ -70,6 +72,7 @@ impl Default for Limits {
             max_held: 5_000_000,
             max_held_per_topic: 1_000_000,
             orphan_lifetime: Duration::from_hours(7 * 24),
+            max_released_count: 4096,
         }
     }
 }

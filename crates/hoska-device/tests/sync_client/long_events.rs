@@ -54,6 +54,21 @@ fn upload_resumes_at_another_relay_after_each_reconnection() {
     assert!(sent_length < 2 * LENGTH as u64, "{sent_length}");
 }
 
+/// Expected failure: the known issue K77.
+#[test]
+#[should_panic(expected = "the upload was repeated")]
+fn upload_resumes_after_a_restart_of_the_relays() {
+    let (mut world, mut history, [fast, slow]) = start_world();
+    let start_length = world.get_connectivity(slow).sent_bytes;
+    let count_sent =
+        |world: &World| (world.get_connectivity(slow).sent_bytes - start_length) as usize;
+    world.get_replica(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
+    world.run_until(2 * PROMISE, |world| count_sent(world) > LENGTH * 9 / 10);
+    (0..6).for_each(|index| world.restart_relay(index, world.relays[index].storage.clone()));
+    world.wait_for_history(fast, &history, 6 * PROMISE);
+    assert!(count_sent(&world) < LENGTH * 3 / 2, "the upload was repeated");
+}
+
 #[test]
 fn download_resumes_at_another_relay_after_each_reconnection() {
     let (mut world, mut history, [fast, slow]) = start_world();

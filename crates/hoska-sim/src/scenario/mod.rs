@@ -39,6 +39,8 @@ pub struct Setup {
     pub max_held_per_topic: Option<u64>,
     /// Replaces the connected time after which orphans expire.
     pub orphan_lifetime_ms: Option<u64>,
+    /// Replaces the number of held events that one transaction releases.
+    pub max_released_count: Option<usize>,
 }
 
 /// A machine. Devices, relays, groups and messages are each numbered from 0 as they are created.
@@ -237,6 +239,7 @@ impl Default for Setup {
             max_delay_ms: 20,
             max_held_per_topic: None,
             orphan_lifetime_ms: None,
+            max_released_count: None,
         }
     }
 }

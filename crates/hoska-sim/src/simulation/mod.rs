@@ -62,6 +62,7 @@ impl Simulation {
     pub fn new(setup: &Setup, verbosity: Verbosity) -> Self {
         let mut limits = Limits::default();
         limits.max_held_per_topic = setup.max_held_per_topic.unwrap_or(limits.max_held_per_topic);
+        limits.max_released_count = setup.max_released_count.unwrap_or(limits.max_released_count);
         limits.orphan_lifetime =
             setup.orphan_lifetime_ms.map_or(limits.orphan_lifetime, Duration::from_millis);
         Self {

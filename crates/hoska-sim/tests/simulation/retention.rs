@@ -87,8 +87,8 @@ fn reply_brings_back_its_expired_parent() {
     assert_eq!((count_stored(&run, &expired), count_missed(&mut run, 2)), (1, MESSAGE_COUNT - 1));
 }
 
-#[test]
-fn reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered() {
+/// Lets a thread of three messages expire, of which the joiner 2 may read only the last.
+fn expire_thread() -> (Run, Range<usize>) {
     let mut run = Run::start(3, 2);
     run.apply(Step::SetRetention(RETENTION_SECONDS));
     // Relays compact their logs only if much has expired.
@@ -102,8 +102,27 @@ fn reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delive
     run.rotate(0);
     run.wait(u64::from(RETENTION_SECONDS) * 1300);
     assert_eq!(count_stored(&run, &(first..third + 1)), 0);
-    let reply = run.reply(2, third);
-    run.wait_until(|run| run.is_applied(0, reply) && count_stored(run, &(first..reply + 1)) == 4);
+    (run, first..third + 1)
+}
+
+#[test]
+fn reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered() {
+    let (mut run, thread) = expire_thread();
+    let reply = run.reply(2, thread.end - 1);
+    run.wait_until(|run| {
+        run.is_applied(0, reply) && count_stored(run, &(thread.start..reply + 1)) == 4
+    });
+}
+
+/// Expected failure: the known issue N8.
+#[test]
+#[should_panic(expected = "the reply is not saved")]
+fn reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread() {
+    let (mut run, thread) = expire_thread();
+    run.set_offline(&[0, 1], true);
+    let reply = run.reply(2, thread.end - 1);
+    run.wait(10_000);
+    assert_eq!(count_stored(&run, &(reply..reply + 1)), 1, "the reply is not saved");
 }
 
 #[test]
@@ -162,8 +181,9 @@ fn late_message_that_expires_after_its_epoch_is_counted() {
     run.set_offline(&[1], true);
     let late = publish_late_message(&mut run);
     // The ten-second check does not model retention, and expects device 2 to get what it has missed.
-    run.set_offline(&[2], true);
+    run.set_offline(&[0], true);
     run.wait(u64::from(RETENTION_SECONDS) * 1300);
+    assert_eq!((count_stored(&run, &late), count_missed(&mut run, 2)), (0, MESSAGE_COUNT));
     run.set_offline(&[1], false);
     run.wait(3000);
     assert!(!run.is_applied(1, late.start));

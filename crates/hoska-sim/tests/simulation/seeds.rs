@@ -53,6 +53,18 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
 }
 
 #[test]
+fn seeds_whose_cascades_span_many_transactions_keep_every_other_promise() {
+    for seed in 43_000_000..43_000_040 {
+        let (mut scenario, _) = run_seed(seed, Verbosity::Silent);
+        scenario.setup.max_released_count = Some(1);
+        // The deadlines are for the product's own limit.
+        if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
+            assert!(violation.late_deliveries.is_some(), "seed {seed}: {violation}");
+        }
+    }
+}
+
+#[test]
 fn seed_and_its_scenario_text_reproduce_the_same_trace() {
     let mut previous_hash = None;
     for seed in 100..110 {

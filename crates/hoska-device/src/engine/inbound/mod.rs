@@ -30,7 +30,6 @@ use crate::Error;
 
 /// The released events of one transaction: enough to amortize its fsync and to keep the
 /// verification threads busy, and few enough that a live event waits only tens of milliseconds.
-const MAX_RELEASED_COUNT: usize = 4096;
 const MAX_RELEASED_BYTES: usize = 4 << 20;
 
 /// Where an envelope comes from.
@@ -101,7 +100,8 @@ impl Transaction<'_> {
 
     /// Resolves the messages that await verification, and a bounded number of released events.
     pub fn run_cascade(&mut self) -> Result<(), Error> {
-        let (mut count_budget, mut byte_budget) = (MAX_RELEASED_COUNT, MAX_RELEASED_BYTES);
+        let (mut count_budget, mut byte_budget) =
+            (self.memory.environment.limits.max_released_count, MAX_RELEASED_BYTES);
         loop {
             while self.gate.get_counts().pending > 0 && count_budget > 0 && byte_budget > 0 {
                 let candidates = self.gate.take_released(count_budget, byte_budget)?;

@@ -126,10 +126,14 @@ impl Transaction<'_> {
         Ok(counts.map(|(_, count)| count).sum())
     }
 
-    /// Returns the highest epoch that has such a message.
+    /// Returns the highest epoch that may have such a message. Without tombstones, which earlier
+    /// releases did not keep, a late message of the device can hide one.
     pub fn find_last_missed_epoch(&self, topic: Topic) -> Result<Option<Epoch>, Error> {
         let query = formatcp!(
-            "SELECT epoch FROM ({MISSED_COUNTS}) WHERE missed_count > 0 ORDER BY epoch DESC"
+            "SELECT epoch FROM ({MISSED_COUNTS}) AS missed WHERE missed_count > 0 OR (
+                 EXISTS (SELECT 1 FROM expired_epochs WHERE topic = ?1 AND epoch = missed.epoch AND message_count > 0)
+                 AND NOT EXISTS (SELECT 1 FROM listed_epochs WHERE topic = ?1 AND epoch = missed.epoch)
+             ) ORDER BY epoch DESC"
         );
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
         Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?)

@@ -60,6 +60,37 @@ fn removal_by_an_admin_with_a_late_message_marks_no_expired_message() {
     assert_eq!(alice.get_group(group).unwrap().missed_count, 1);
 }
 
+/// Returns an admin whose late message hides one that an earlier release has deleted, its author,
+/// and a member who has it.
+fn hide_expired_message(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut carol]);
+    save_text(relay, group, &mut bob, "saved");
+    relay.connect(&mut [&mut carol]);
+    set_retention(&mut alice, &[Some(1)]);
+    let expired = relay.envelopes.extract_if(.., |it| it.header().class == Class::Message).next();
+    alice.record_expired(group, &[(expired.unwrap().header().epoch, 1)]).unwrap();
+    save_text(relay, group, &mut alice, "late");
+    (group, [alice, bob, carol])
+}
+
+#[test]
+fn removal_marks_no_message_that_has_expired_without_a_tombstone() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut carol]) = hide_expired_message(relay);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+}
+
+/// Expected failure: the known issue N15.
+#[test]
+#[should_panic(expected = "missed_count is too low")]
+fn message_that_has_expired_without_a_tombstone_is_counted_beside_a_late_one() {
+    let (group, [mut alice, ..]) = hide_expired_message(&mut Relay::default());
+    assert_eq!(alice.get_group(group).unwrap().missed_count, 1, "missed_count is too low");
+}
+
 #[test]
 fn expired_file_is_an_error_until_its_chunks_arrive() {
     let relay = &mut Relay::default();

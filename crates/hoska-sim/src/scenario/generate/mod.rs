@@ -100,6 +100,7 @@ impl Generator {
             relay_count,
             untrusted_relay: Some(rng.random_range(0..relay_count)),
             max_delay_ms: [2, 20, 20, 100][rng.random_range(0..4)],
+            max_released_count: None,
             max_held_per_topic: rng.random_ratio(1, 10).then(|| rng.random_range(4..16)),
             orphan_lifetime_ms: None,
         };
