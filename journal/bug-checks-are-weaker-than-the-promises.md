@@ -25,5 +25,7 @@ failover bound (K86); scenarios that pass or fail with any change of timing (K88
 replacement scenario (K89); and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0
 missed cannot be attributed afterwards.
 
+Of K90, a test now runs 40 random seeds in which a transaction releases one event. No planted defect has been tried against it.
+
 **A mistake of ours.** An automatic lint fix turned a list of 2,500 requests into a generator of which one was taken, so
 the script of N79 failed in its set-up. Only a run of every script showed that.
