@@ -146,9 +146,9 @@ testEachScreen(
   "unread messages that a removal collapses leave no unread count",
   async (fixture) => {
     const { amina, bao, carlos, groupId } = await fixture.startGroup();
+    await amina.removeMember(groupId, carlos);
     await carlos.sendTexts(groupId, ["Open the gates"]);
     await bao.importFrom(carlos);
-    await amina.removeMember(groupId, carlos);
     await bao.importFrom(amina);
     await openConversation(await fixture.openPage(bao), "Water");
     await bao.waitForUnreadCount(groupId, 0);
