@@ -1,6 +1,6 @@
 # A full downlink blocks all sends and delays urgent messages
 
-Row: new, rank 1. Status: fixed. The blocked sends were a regression of [the limit on the synced state](bug-synced-state-survives-a-gap.md).
+Row: new, rank 1. Status: partly fixed. The blocked sends were a regression of [the limit on the synced state](bug-synced-state-survives-a-gap.md).
 
 **Found by** an independent tester (a model) of recorded histories.
 
@@ -22,6 +22,17 @@ that. A ping tells such a queue from a slow relay or holder. The fallback restar
 A fetch of chunks reserved the length of a message for each, and the windows had grown to megabytes on the earlier fast link.
 
 **Failed attempt.** Fragments for every envelope above 8 KiB made five stored scenarios late, by up to 17 s behind a slow edge: a download in fragments uses one path.
+
+**Regression.** The round trip of an offer counted as a queue, so the windows never grew to a chunk's length: 2 MB took 39 s on a fast link with 0.3 s. It is now
+discounted (`download_of_chunks_fills_a_fast_link_with_a_long_round_trip`, `repro/sync/download_takes_a_round_trip_per_chunk`).
+
+**Open.** A second tester (a model) found these, whose causes are from reading. No fix was attempted. Their scripts in `repro/sync` depend on timing.
+
+| Script | Cause |
+|---|---|
+| `busy_group_on_a_long_round_trip_blocks_sends` | With a round trip of 1.5 s, the pause of 4 s ends before the handshake and the round. |
+| `another_programs_transfer_stalls_sends` | An answer that takes 3 s looks like silence, which is a gap and discards the rounds in flight. |
+| `lan_peer_stands_in_on_a_congested_link` | A round trip of over 6 s looks like an outage, so a LAN peer allows sealing and a removed member reads on. |
 
 **Cost.** A handshake for a send during such a flood, whose events are then downloaded in pages. A round trip per chunk on slow links.
 

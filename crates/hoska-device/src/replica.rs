@@ -208,6 +208,9 @@ pub trait Replica {
     /// round that started earlier allows sealing.
     fn get_resume_time(&self) -> SyncTime;
 
+    /// Makes only a real suspension change [`Self::get_resume_time`], for [`MAX_SYNC_AGE`].
+    fn monitor_suspensions(&self);
+
     /// Records that the device has the topic's control events that were saved before `time`. Drafts
     /// are sealed only while their group and the inbox are followed, and the times of both are at
     /// most [`MAX_SYNC_AGE`] old.

@@ -110,6 +110,10 @@ impl Replica for Engine {
         self.memory.sync_clock.get_resume_time()
     }
 
+    fn monitor_suspensions(&self) {
+        self.memory.sync_clock.extend_monitoring();
+    }
+
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         match time {
             Some(time) => self.memory.sync_times.insert(topic, time),

@@ -1,7 +1,7 @@
 //! Detects a suspension of the process that is shorter than the intervals of a healthy writer.
 //!
 //! The writer can sleep or commit for seconds, so its own readings cannot tell. A second thread only
-//! reads the clocks. It runs while the device has something to seal, so an idle device has no timer.
+//! reads the clocks. It runs while the device has something to seal or reaches no relay, so a connected idle device has no timer.
 
 use std::sync::Arc;
 use std::thread;

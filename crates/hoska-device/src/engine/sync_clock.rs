@@ -37,10 +37,14 @@ impl SyncClock {
         self.resume_time
     }
 
+    pub fn extend_monitoring(&self) {
+        self.monitor.iter().for_each(SuspensionMonitor::extend_monitoring);
+    }
+
     /// Returns the earliest start of a round that allows sealing at the latest reading. The next
     /// readings then tell a suspension from a writer that waits or is busy.
     pub fn get_min_sync_time(&self) -> SyncTime {
-        self.monitor.iter().for_each(SuspensionMonitor::extend_monitoring);
+        self.extend_monitoring();
         self.time.saturating_sub(MAX_SYNC_AGE).max(self.resume_time)
     }
 

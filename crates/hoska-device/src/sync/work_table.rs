@@ -387,6 +387,13 @@ impl<T: Clone> WorkTable<T> {
         }
     }
 
+    /// Excludes one round trip from the latency of a request that is about to be completed.
+    pub fn discount_round_trip(&mut self, key: RequestKey) {
+        if let Some(request) = self.requests.get_mut(&key) {
+            request.sent_at += request.round_trip;
+        }
+    }
+
     /// Ends a request whose valid response has transferred `length` bytes.
     pub fn complete(&mut self, key: RequestKey, length: usize, now: Time) -> Option<Request<T>> {
         self.record_delivery(key, length, Time::MAX, now);

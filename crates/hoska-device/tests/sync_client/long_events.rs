@@ -167,3 +167,15 @@ fn download_of_chunks_leaves_a_slow_link_to_live_messages() {
     };
     world.run_until(3 * PROMISE, has_chunks);
 }
+
+#[test]
+fn download_of_chunks_fills_a_fast_link_with_a_long_round_trip() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    let chunks =
+        Vec::from_iter((0..128).map(|_| history.add_long_event(Class::Bulk, 16 << 10).id()));
+    world.add_sender(&history);
+    let member = world.add_device(LinkProfile::new(300, 10_000, 1000), &[]);
+    world.run_for(PROMISE);
+    world.get_replica(member).request_events(history.topic, &chunks).unwrap();
+    world.run_until(PROMISE, |world| world.devices[member].replica.events.len() == chunks.len());
+}

@@ -227,6 +227,8 @@ impl Replica for MemoryReplica {
         self.resume_time
     }
 
+    fn monitor_suspensions(&self) {}
+
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         self.sync_times.remove(&topic);
         self.sync_times.extend(time.map(|time| (topic, time)));

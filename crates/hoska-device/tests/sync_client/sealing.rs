@@ -194,6 +194,19 @@ fn peers_stand_in_only_after_relays_were_unreachable_for_a_while() {
 }
 
 #[test]
+fn peers_stop_standing_in_after_a_short_suspension() {
+    let (mut world, _, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
+    let is_unreachable = |world: &World| world.devices[author].replica.are_relays_unreachable;
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_until(2 * PROMISE, is_unreachable);
+    world.run_for(Duration::from_millis(1));
+    world.get_replica(author).resume_time = world.now;
+    world.run_for(Duration::from_secs(2));
+    assert!(!is_unreachable(&world));
+    world.run_until(PROMISE, is_unreachable);
+}
+
+#[test]
 fn peers_do_not_stand_in_while_a_late_handshake_advances() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     for relay in &mut world.relays {

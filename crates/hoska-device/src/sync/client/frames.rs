@@ -1,6 +1,7 @@
 //! Dispatches the frames of relays. Nothing here touches the store.
 
 use hoska_wire::Class;
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
 
 use super::Client;
@@ -18,7 +19,13 @@ impl Client {
     pub fn handle_bytes(&mut self, connection: ConnectionId, bytes: &[u8], now: Time) {
         self.received_bytes += bytes.len() as u64;
         for frame in self.links.receive(connection, bytes, now) {
+            let is_chunk = matches!(&frame, RelayFrame::Fragment(fragment) if fragment.manifest.length as usize <= MAX_INLINE_LENGTH);
             let frames = self.downloads.filter_frame(&mut self.links, (connection, frame), now);
+            for (source, frame) in frames.iter().filter(|_| is_chunk) {
+                if let RelayFrame::Answer { request_id, .. } = frame {
+                    self.reconciler.discount_offer((*source, *request_id));
+                }
+            }
             frames.into_iter().for_each(|(source, frame)| self.handle_frame(source, frame, now));
         }
     }

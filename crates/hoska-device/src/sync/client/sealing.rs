@@ -40,7 +40,13 @@ impl Client {
         }
         let step_time = replica.read_clock();
         // A device that was suspended has not dialed meanwhile.
-        let outage = self.outage.filter(|outage| step_time - outage.step_time < MAX_SYNC_AGE);
+        let outage = self.outage.filter(|outage| {
+            step_time - outage.step_time < MAX_SYNC_AGE
+                && replica.get_resume_time() <= outage.step_time
+        });
+        if is_silent && !self.links.is_offline {
+            replica.monitor_suspensions();
+        }
         let is_accepted = self.links.has_accepted_attempt();
         self.outage = is_silent.then(|| match outage {
             // A captive portal accepts every attempt, so only the first one is progress.

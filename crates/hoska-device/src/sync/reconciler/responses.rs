@@ -103,6 +103,12 @@ impl Reconciler {
         arrivals.extend(envelopes);
     }
 
+    /// Records that a chunk was offered because its page was short. That has cost a round trip which
+    /// is no queue, and would keep the windows, and so the pages, from growing.
+    pub fn discount_offer(&mut self, key: RequestKey) {
+        self.table.discount_round_trip(key);
+    }
+
     /// Updates the estimate that sizes the pages of a topic, from one page or one live event.
     pub fn record_event_lengths(&mut self, envelopes: &[Envelope]) {
         if let Some(first) = envelopes.first()
