@@ -318,7 +318,7 @@ pub trait PeerReplica: Replica {
     /// Like [`Replica::receive`], for events that relays may lack.
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
 
-    /// Returns the inboxes of the devices that queued grants admit, by group.
+    /// Returns the inboxes of the devices that queued grants and links admit, by group.
     fn get_invitee_inboxes(&self) -> &BTreeMap<Topic, BTreeSet<Topic>>;
 
     /// Like [`Replica::set_sync_time`], for all topics that are up to date with the peers.

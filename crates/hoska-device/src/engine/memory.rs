@@ -55,7 +55,7 @@ pub struct Memory {
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     /// When the last lookup for a grant of this device has ended, by group.
     pub lookup_times: BTreeMap<Topic, SyncTime>,
-    /// The inboxes of the devices that queued grants admit, by group.
+    /// The inboxes of the devices that queued grants and links admit, by group.
     pub invitee_inboxes: BTreeMap<Topic, BTreeSet<Topic>>,
     pub synced_topics: BTreeSet<Topic>,
     /// The device has the control events that were saved before these times.

@@ -52,6 +52,21 @@ async fn queued_addition_is_sealed_when_its_user_is_the_only_peer() {
 }
 
 #[tokio::test]
+async fn linked_device_joins_when_it_is_the_only_peer() {
+    let fixture = Fixture::new();
+    let phone = fixture.start_device("ana", build_options(true, &[]));
+    let group = create_group(&phone, &[]).await;
+    let (directory, network) =
+        (fixture.get_store_directory("laptop"), fixture.operator.issue_credential());
+    let mut laptop = Engine::create_unlinked(&directory, network, Default::default()).unwrap();
+    let request = laptop.get_identity().unwrap().link_request.unwrap();
+    let laptop = Device::start(laptop, build_options(true, &[&phone])).unwrap();
+    phone.call(move |engine| engine.link_device(&request)).await.unwrap();
+    send_messages(&phone, group, 1).await;
+    wait_for_messages(&laptop, group, 1).await;
+}
+
+#[tokio::test]
 async fn device_with_an_undecided_removal_passes_control_events_between_peers() {
     let fixture = Fixture::new();
     let ana = fixture.start_device("ana", build_options(true, &[]));

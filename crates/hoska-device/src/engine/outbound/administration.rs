@@ -195,6 +195,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let member = group.get_current_view().find_member(user_id);
+        if member.is_none() && role == Role::Member && self.demote_queued_grants(topic, user_id)? {
+            return Ok(());
+        }
         if member.is_none() && role == Role::Admin {
             let mut contacts = self.list_queued_grants(topic)?.into_iter().map(|(it, _)| it);
             if let Some(contact) = contacts.rfind(|contact| contact.log.user_id() == user_id) {

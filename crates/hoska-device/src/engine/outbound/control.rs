@@ -90,6 +90,7 @@ impl Transaction<'_> {
         for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
             let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
             self.share_keys(&group, Author { user, device }, &group.list_keys())?;
+            self.update_invitee_inboxes(topic)?;
         }
         Ok(())
     }

@@ -35,6 +35,7 @@ impl Engine {
                 } else {
                     transaction.require_rotation(topic)?;
                     transaction.queue_keyring(topic, device_id)?;
+                    transaction.update_invitee_inboxes(topic)?;
                 }
             }
             let contact = (*transaction.get_signer()?.contact).clone();
@@ -111,6 +112,7 @@ impl Transaction<'_> {
     pub(super) fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
         self.publish_revocations(&log)?;
         self.publish_log(log)?;
+        self.load_invitee_inboxes()?;
         // A reset can revive this device, and a group that it has not entered needs the log too.
         let standings = self.list_standings()?.into_iter();
         let other_groups = standings.filter(|(_, standing)| standing.last_epoch.is_some());

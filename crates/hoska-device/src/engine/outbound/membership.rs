@@ -147,8 +147,12 @@ impl Transaction<'_> {
         let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
         let users = || admission.iter_logs().map(UserLog::user_id);
         let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());
+        let mut queued_admins = self.list_queued_grants(topic)?;
+        queued_admins.retain(|(_, role)| *role == hoska_group::Role::Admin);
         let is_redundant = |contact: &hoska_group::Contact| {
-            group.is_admin(contact.log.user_id()) && !group.lacks_log_entries(&contact.log)
+            let user = contact.log.user_id();
+            (group.is_admin(user) && !group.lacks_log_entries(&contact.log))
+                || queued_admins.iter().any(|(queued, _)| queued.log == contact.log)
         };
         if role == hoska_group::Role::Member
             && !contacts.is_empty()

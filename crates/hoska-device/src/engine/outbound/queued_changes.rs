@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use const_format::formatcp;
-use hoska_group::{Contact, NoticeItem, Role, UserId};
+use hoska_group::{Contact, DeviceId, NoticeItem, Role, UserId};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
@@ -327,19 +327,59 @@ impl Transaction<'_> {
         Ok(grants)
     }
 
+    /// Lowers the role in the queued grants of `user` to member, and returns whether it has any.
+    pub(super) fn demote_queued_grants(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<bool, Error> {
+        let mut has_grant = false;
+        for mut entry in self.list_queued_changes(topic)? {
+            let is_readmission = matches!(entry.change, QueuedChange::Readmission { .. });
+            let Some((contacts, role)) =
+                entry.change.edit_grant().filter(|_| entry.error.is_none())
+            else {
+                continue;
+            };
+            let demoted = Vec::from_iter(contacts.extract_if(.., |it| it.log.user_id() == user));
+            has_grant |= !demoted.is_empty();
+            if demoted.is_empty() || role == Role::Member {
+                continue;
+            }
+            let change = match is_readmission {
+                true => QueuedChange::Readmission { contacts: demoted, role: Role::Member },
+                false => QueuedChange::Grant { contacts: demoted, role: Role::Member },
+            };
+            if contacts.is_empty() {
+                self.replace_change(entry.position, &change)?;
+            } else {
+                self.replace_change(entry.position, &entry.change)?;
+                let insert =
+                    "INSERT INTO queued_changes SELECT NULL, topic, after_operation, ?, heads, NULL
+                              FROM queued_changes WHERE position = ?";
+                self.gate.execute(insert, (codec::encode(&change), entry.position))?;
+            }
+        }
+        Ok(has_grant)
+    }
+
     /// Like [`Self::update_invitee_inboxes`], for every group.
     pub(super) fn load_invitee_inboxes(&mut self) -> Result<(), Error> {
         self.memory.invitee_inboxes.clear();
-        let query = "SELECT DISTINCT topic FROM queued_changes WHERE error IS NULL";
+        let query = "SELECT topic FROM queued_changes WHERE error IS NULL UNION SELECT topic FROM queued_keyrings";
         let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
         topics.into_iter().try_for_each(|topic| self.update_invitee_inboxes(topic))
     }
 
-    /// Call it after each change of the group's queued grants.
+    /// Call it after each change of the group's queued grants and links.
     pub(super) fn update_invitee_inboxes(&mut self, topic: Topic) -> Result<(), Error> {
         let grants = self.list_queued_grants(topic)?;
         let devices = grants.iter().flat_map(|(contact, _)| contact.log.iter_live_devices());
-        let inboxes = BTreeSet::from_iter(devices.map(|device| device.id.derive_inbox_topic()));
+        let query = "SELECT device FROM queued_keyrings WHERE topic = ?";
+        let mut ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(DeviceId))?;
+        ids.retain(|&id| self.memory.contact.as_ref().is_some_and(|own| own.log.is_live(id)));
+        ids.extend(devices.map(|device| device.id));
+        let inboxes = BTreeSet::from_iter(ids.iter().map(|id| id.derive_inbox_topic()));
         match inboxes.is_empty() {
             true => self.memory.invitee_inboxes.remove(&topic),
             false => self.memory.invitee_inboxes.insert(topic, inboxes),

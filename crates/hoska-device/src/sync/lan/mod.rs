@@ -183,7 +183,7 @@ impl Peers {
             let earliest = sync_times.entry(topic).or_insert(time);
             *earliest = time.min(*earliest);
         }
-        // A peer that a queued grant admits has none of the group's events to compare.
+        // A peer that a queued grant or link admits has none of the group's events to compare.
         let inbox_time = sync_times.get(&replica.get_inbox()).copied().flatten();
         for (&topic, inboxes) in replica.get_invitee_inboxes() {
             if self.iter_peers().filter_map(|peer| peer.their_inbox).any(|it| inboxes.contains(&it))

@@ -244,3 +244,22 @@ fn addition_of_a_user_whom_a_rejected_removal_has_dropped_restores_its_absence()
     relay.connect(&mut [&mut alice, &mut bob]);
     assert_eq!(bob.get_texts(group), ["missed"]);
 }
+
+#[test]
+fn demotion_changes_the_role_of_a_queued_addition() {
+    let relay = &mut Relay::default();
+    let mut alice = Peer::create_user("alice");
+    let mut users = ["bob", "carol", "dan"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    let contacts = users.each_mut().map(|user| user.get_contact());
+    for contacts in [&contacts[..1], &contacts[1..]] {
+        alice.admit_members(group, &Admission::parse(contacts).unwrap(), Role::Admin).unwrap();
+    }
+    assert!(request_addition(&mut alice, group, contacts[0].clone()).is_err());
+    for user in &mut users[..2] {
+        alice.set_role(group, user.get_user_id(), Role::Member).unwrap();
+    }
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_member_names(group).len(), 4);
+    assert_eq!(list_admin_names(&mut alice, group), ["alice", "dan"]);
+}
