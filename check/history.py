@@ -51,7 +51,7 @@ class History:
         for line in self.lines["changed"]:
             change = self.changes[line["change_id"]]
             change.end_time = line["time"]
-            # An addition waits for earlier drafts. A removal never does.
+            # An addition waits for a sync and for earlier drafts. A removal never does.
             if not (line.get("is_queued") and change.line["action"] == "add"):
                 change.end_sequence = line["sequence"]
         self._changes_by_target: dict[tuple[str, str], list[Change]] = defaultdict(list)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
-from check.history import History, Send
+from check.history import Change, History, Send
 from check.population import Device
 from check.record import Json
 
@@ -189,3 +189,15 @@ def measure_saves(history: History) -> Iterator[tuple[Send, float]]:
             excused += reachability.list_outages(sender)
             start, end = find_longest_gap(send.line["time"], send.saved_time, excused)
             yield send, end - start
+
+
+def measure_changes(history: History) -> Iterator[tuple[Change, float]]:
+    """Yield each membership change, and its longest wait for its event with two relays."""
+    reachability = Reachability(history)
+    applications = index_applications(history)
+    for event_id, change in history.membership_changes.items():
+        admin = history.devices[change.line["device"]]
+        excused = reachability.list_relay_outages(admin, 1) + reachability.list_outages(admin)
+        seal_time = applications[admin.name, event_id][0].time
+        start, end = find_longest_gap(change.line["time"], seal_time, excused)
+        yield change, end - start

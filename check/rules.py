@@ -7,7 +7,7 @@ from math import inf
 
 from check.admission import REQUEST_KINDS
 from check.history import History
-from check.latency import measure_deliveries, measure_saves
+from check.latency import measure_changes, measure_deliveries, measure_saves
 from check.population import Device
 from check.record import Json
 
@@ -95,6 +95,9 @@ def check_saving(history: History) -> Iterator[str]:
                 f"send {line['key']} of {line['device']} at {line['time']:.1f} "
                 f"stayed unsaved for {wait_s:.1f} s with two relays"
             )
+    for change, wait_s in measure_changes(history):
+        if wait_s > MAX_SAVE_S:
+            yield f"change {change.line['change_id']} stayed queued for {wait_s:.1f} s"
 
 
 def check_refusal(history: History) -> Iterator[str]:

@@ -125,6 +125,13 @@ class RuleTest(unittest.TestCase):
         self.assert_violation("no-loss", "change remove returned")
         self.assertNotIn("change add returned", "\n".join(self.list_violations("no-loss")))
 
+    def test_queued_addition_is_late(self) -> None:
+        start = self.find_line("change", change_id="add")["time"]
+        self.find_line("feed", device="admin", event_id="add")["time"] = start + 11
+        self.assert_violation("saving", "change add stayed queued for 11.0 s")
+        self.append_partition(start, start + 2, ([0], 1), ([1], 4))
+        self.assertEqual(self.list_violations("saving"), [])
+
     def test_queued_addition_is_lost(self) -> None:
         self.find_line("changed", change_id="add")["is_queued"] = True
         self.lines.remove(self.find_line("feed", device="admin", event_id="add"))

@@ -98,7 +98,9 @@ fn queued_send_shows_its_content_and_is_never_sealed_once_cancelled() {
         (parent, true, Some(LOCATION))
     );
     alice.discard_operation(wrong).unwrap();
-    alice.open_crash_image().get_operation(wrong).unwrap_err();
+    let mut image = alice.open_crash_image();
+    assert_eq!(image.get_operation(wrong).unwrap_err().category(), ErrorCategory::NotFound);
+    assert_eq!(image.get_operation(right).unwrap().text.as_deref(), Some("right"));
     let mut alice = alice.restart("restarted");
     bob.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["parent", "right"]);

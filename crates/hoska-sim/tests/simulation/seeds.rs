@@ -1,15 +1,20 @@
 //! Random scenarios, and those that have failed before.
 
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, thread};
 
 use hoska_sim::scenario::{
     FIRST_MISHAP_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
 };
-use hoska_sim::{Summary, Verbosity, Violation, run_scenario, run_seed};
+use hoska_sim::{Promise, Summary, Verbosity, Violation, run_scenario, run_seed};
 
 /// A change of the product shifts every random draw, so one seed could miss the defect of a scenario.
 const SEED_COUNT: u64 = 4;
+/// Lateness depends on a race, which most seeds win.
+const LATE_SEED_COUNT: u64 = 16;
+/// A scenario of `known-failures` that is later than this shows another defect than the known one.
+const MAX_KNOWN_LATENESS: Duration = Duration::from_secs(10);
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
@@ -59,7 +64,7 @@ fn seeds_whose_cascades_span_many_transactions_keep_every_other_promise() {
         scenario.setup.max_released_count = Some(1);
         // The deadlines are for the product's own limit.
         if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
-            assert!(violation.late_deliveries.is_some(), "seed {seed}: {violation}");
+            assert_eq!(violation.promise, Promise::TenSeconds, "seed {seed}: {violation}");
         }
     }
 }
@@ -79,44 +84,55 @@ fn seed_and_its_scenario_text_reproduce_the_same_trace() {
 
 #[test]
 fn scenarios_that_have_failed_before_keep_every_promise() {
-    check_stored_scenarios("regressions", false);
+    check_stored_scenarios("regressions", SEED_COUNT, false);
 }
 
 #[test]
 fn scenarios_that_are_known_to_be_late_keep_every_other_promise() {
-    check_stored_scenarios("known-failures", true);
+    let violations = check_stored_scenarios("known-failures", LATE_SEED_COUNT, true);
+    assert!(!violations.is_empty(), "no scenario is late; move them to regressions");
+    for violation in violations {
+        let lateness = violation.late_deliveries.as_ref().unwrap().worst.lateness;
+        assert!(lateness <= MAX_KNOWN_LATENESS, "{violation}");
+    }
 }
 
 #[test]
 fn open_violations_break_the_promise_that_they_name() {
-    check_stored_scenarios("open-violations", true);
+    check_stored_scenarios("open-violations", SEED_COUNT, true);
 }
 
-/// Runs each scenario with [`SEED_COUNT`] seeds. If `expects_failure`, a seed may show the violation
-/// that the file names, and in `open-violations` one must. No seed may show another.
-fn check_stored_scenarios(directory_name: &str, expects_failure: bool) {
+/// Runs each scenario with `seed_count` seeds, and returns the violations. If `expects_failure`, a seed
+/// may show the one that the file names, and in `open-violations` one must. No seed may show another.
+fn check_stored_scenarios(
+    directory_name: &str,
+    seed_count: u64,
+    expects_failure: bool,
+) -> Vec<Violation> {
     let directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
-    let mut failures = Vec::new();
+    let (mut failures, mut expected_violations) = (Vec::new(), Vec::new());
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         let text = fs::read_to_string(&path).unwrap();
         let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
         assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
-        let violations = list_violations(&text.parse().unwrap());
-        // Lateness depends on a race, which a change of the product can win with all seeds.
+        let violations = list_violations(&text.parse().unwrap(), seed_count);
         if directory_name == "open-violations" && violations.is_empty() {
             failures.push(format!("{path:?} passes; move it to regressions"));
         }
         for (seed, violation) in violations {
             if expected != Some(&format!("{:?}", violation.promise)) {
                 failures.push(format!("{path:?}, seed {seed}: {violation}"));
+            } else {
+                expected_violations.push(violation);
             }
         }
     }
     assert!(failures.is_empty(), "{failures:#?}");
+    expected_violations
 }
 
-fn list_violations(scenario: &Scenario) -> Vec<(u64, Violation)> {
+fn list_violations(scenario: &Scenario, seed_count: u64) -> Vec<(u64, Violation)> {
     let find_violation = |seed_offset: u64| {
         let mut scenario = scenario.clone();
         scenario.setup.seed += seed_offset;
@@ -124,7 +140,7 @@ fn list_violations(scenario: &Scenario) -> Vec<(u64, Violation)> {
     };
     thread::scope(|scope| {
         let threads = Vec::from_iter(
-            (0..SEED_COUNT).map(|offset| scope.spawn(move || find_violation(offset))),
+            (0..seed_count).map(|offset| scope.spawn(move || find_violation(offset))),
         );
         threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
     })
