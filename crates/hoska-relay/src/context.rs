@@ -1,11 +1,11 @@
 //! The identity, limits and counters that all components of a relay share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Envelope, RelayId};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
@@ -16,6 +16,18 @@ use crate::shard::Quotas;
 #[cfg(feature = "test-hooks")]
 type OmissionFilter = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
 
+/// The evidence that a relay's directory is the network's, from weakest to strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Confirmation {
+    /// The directory is only configured. It may lack revocations, so no device is admitted.
+    Missing,
+    /// A majority of its relays has started on empty disks with it. That is the start of a new
+    /// network, but also a replacement of the first disks of one that has grown.
+    Presumed,
+    /// It goes back to a disk that an earlier release has written.
+    Inherited,
+}
+
 pub(crate) struct Context {
     pub id: RelayId,
     pub key: SigningKey,
@@ -24,9 +36,7 @@ pub(crate) struct Context {
     pub metrics: Metrics,
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
-    /// False from a start without a saved directory until a confirmed relay, or a majority of all, has
-    /// the same one. The configured one may lack revocations, so no device is admitted meanwhile.
-    pub is_directory_confirmed: AtomicBool,
+    pub directory_confirmation: Mutex<Confirmation>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -44,12 +54,20 @@ impl Context {
             shard_count,
             metrics,
             awaited_relays: Mutex::default(),
-            is_directory_confirmed: true.into(),
+            directory_confirmation: Confirmation::Inherited.into(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]
             omission_filter: Default::default(),
         })
+    }
+
+    pub fn get_confirmation(&self) -> Confirmation {
+        *self.directory_confirmation.lock()
+    }
+
+    pub fn is_directory_confirmed(&self) -> bool {
+        self.get_confirmation() > Confirmation::Missing
     }
 
     pub fn get_status(&self) -> RelayStatus {

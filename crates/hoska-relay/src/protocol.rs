@@ -10,6 +10,7 @@ use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
+use crate::context::Confirmation;
 use crate::fragments::UploadKey;
 use crate::shares::Requester;
 use crate::store::{Bucket, ExpiryFilter, Listing};
@@ -33,8 +34,8 @@ pub(crate) enum PeerFrame {
     /// The first frame, and any newer directory later. It may be what admits the sender.
     Directory {
         page: DirectoryPage,
-        /// See [`crate::context::Context::is_directory_confirmed`]. The frame repeats when it changes.
-        is_confirmed: bool,
+        /// The frame repeats when this changes.
+        confirmation: Confirmation,
     },
     /// Follows the first frame, and every change.
     State(HolderState),

@@ -7,19 +7,21 @@ mod support;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_relay::admin::{self, AdminError};
-use hoska_relay::provision::Operator;
+use hoska_relay::ports::reserve_loopback_address;
+use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::{RelayConfig, ServeError, files};
 use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Class, Directory, Envelope, RelayEntry, Topic, tls};
+use hoska_wire::{Class, Directory, Envelope, Network, RelayEntry, SignedDirectory, Topic, tls};
 use support::client::{
-    Client, RunningRelay, create_network, load_config, wait_for_status, wait_until_ready,
+    Client, RunningRelay, TIMEOUT, create_network, load_config, wait_for_status, wait_until_ready,
 };
 use support::{Group, WRAP_HINT, list_ids};
 use tempfile::TempDir;
@@ -288,6 +290,83 @@ async fn relays_that_have_missed_a_change_of_an_earlier_release_adopt_it() {
     for relay in &own.relays {
         wait_for_status(&network, relay, |it| it.is_ready && it.directory_version == 9).await;
     }
+    cluster.stop().await;
+}
+
+/// Starts a network that an earlier release has grown from one relay to three. Also returns the first
+/// relay's first directory, and a revoked credential.
+async fn start_grown_network() -> (Cluster, Directory, Network) {
+    let root = tempfile::tempdir().unwrap();
+    let mut operator = create_network(root.path(), 1);
+    let (first_directory, revoked) = (operator.directory().clone(), operator.issue_credential());
+    operator
+        .add_relays(&[(); 2].map(|()| RelaySpec::new(reserve_loopback_address().unwrap())))
+        .unwrap();
+    operator.revoke_credential(revoked.credential.key.public_key()).unwrap();
+    let grown = Directory { history: Vec::new(), ..operator.directory().clone() };
+    let mut cluster = Cluster { operator, relays: Vec::new(), root };
+    let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));
+    for config in &configs {
+        cluster.write_directory(config, &grown);
+        fs::copy(&config.directory_file, config.data_dir.join("directory.json")).unwrap();
+    }
+    cluster.write_directory(&configs[0], &first_directory);
+    cluster.relays.extend(configs.map(RunningRelay::start));
+    wait_until_ready(&cluster.operator).await;
+    (cluster, first_directory, revoked)
+}
+
+async fn wait_for_directory_file(path: &Path, version: u64) {
+    let poll = async {
+        while !files::read_json(path).is_ok_and(|it: SignedDirectory| it.get_version() == version) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.expect("the file has the expected version");
+}
+
+#[tokio::test]
+async fn first_relay_of_a_grown_network_admits_no_device_on_an_empty_disk() {
+    let (mut cluster, _, revoked) = start_grown_network().await;
+    let (config, directory) =
+        (load_config(&cluster.operator, 0), cluster.operator.directory().clone());
+    wait_for_directory_file(&config.directory_file, directory.version).await;
+    for relay in cluster.relays.drain(..) {
+        relay.stop().await.unwrap();
+    }
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    cluster.relays.push(RunningRelay::start(config));
+    wait_for_status(&cluster.operator.get_network(), &directory.relays[0], |_| true).await;
+    let frame = Client::connect(&revoked, &directory.relays[0]).await.receive_frame().await;
+    assert_eq!(frame, Some(RelayFrame::Close(Refusal::Unauthorized)));
+    let frame = cluster.connect(0).await.receive_frame().await;
+    assert!(matches!(frame, Some(RelayFrame::Close(Refusal::Unavailable { .. }))), "{frame:?}");
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn presumed_first_directory_yields_to_that_of_an_upgraded_network() {
+    let (mut cluster, first_directory, revoked) = start_grown_network().await;
+    let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));
+    let (network, directory) =
+        (cluster.operator.get_network(), cluster.operator.directory().clone());
+    wait_for_directory_file(&configs[0].directory_file, directory.version).await;
+    for relay in cluster.relays.drain(..) {
+        relay.stop().await.unwrap();
+    }
+    fs::remove_dir_all(&configs[0].data_dir).unwrap();
+    cluster.write_directory(&configs[0], &first_directory);
+    let lone_relay = RunningRelay::start(configs[0].clone());
+    wait_for_directory_file(&configs[0].data_dir.join("directory.json"), first_directory.version)
+        .await;
+    lone_relay.stop().await.unwrap();
+
+    cluster.relays.extend(configs.map(RunningRelay::start));
+    let entry = &directory.relays[0];
+    wait_for_status(&network, entry, |it| it.is_ready && it.directory_version == directory.version)
+        .await;
+    let frame = Client::connect(&revoked, entry).await.receive_frame().await;
+    assert_eq!(frame, Some(RelayFrame::Close(Refusal::Unauthorized)));
     cluster.stop().await;
 }
 

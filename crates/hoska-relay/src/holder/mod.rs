@@ -18,7 +18,6 @@ mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hoska_wire::placement::get_partition;
@@ -204,7 +203,7 @@ impl Holder {
             self.writer.flush_index()?;
         }
         // The configured directory may have a shorter retention period than the current one.
-        if !self.context.is_directory_confirmed.load(Ordering::Relaxed) {
+        if !self.context.is_directory_confirmed() {
             return Ok(());
         }
         self.advance_sweep(now)

@@ -148,7 +148,9 @@ impl Router {
         let (completeness, directory) = (&mut self.completeness, self.topology.directory());
         let homes = self.topology.list_home_partitions(&self.context.id);
         completeness.homes = homes;
-        completeness.established = completeness.established & homes;
+        // A relay that has never had a link was complete only as the single one of its directory.
+        let kept = if completeness.sources.is_empty() { PartitionSet::default() } else { homes };
+        completeness.established = completeness.established & kept;
         completeness.links_expected_until = now + LINK_TIMEOUT;
         completeness.sources.retain(|id, source| {
             let Source { scanned, current, copied, required, verified, .. } = source;

@@ -1,11 +1,11 @@
 //! Adopts newer directories, and exchanges them with other relays.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
 
 use super::Router;
+use crate::context::Confirmation;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{HolderInput, Message, Peer, ShardInput};
 use crate::protocol::PeerFrame;
@@ -43,15 +43,15 @@ impl Router {
         peer: Peer,
         connection: ConnectionKey,
         page: DirectoryPage,
-        is_confirmed: bool,
+        confirmation: Confirmation,
         now: Time,
     ) -> Assembly {
         // Changes of releases before format 2 cannot be checked, so a relay of the network must vouch
         // for them. One that was installed from an outdated copy of the operator's files cannot.
-        let is_vouched =
-            is_confirmed && (self.is_listed(&peer.id) || !self.is_directory_confirmed());
+        let is_vouched = confirmation > self.context.get_confirmation()
+            || (confirmation > Confirmation::Missing && self.is_listed(&peer.id));
         let Some(link) = self.links.get_mut(connection) else { return Assembly::Invalid };
-        link.announcement = Some((page.clone(), is_confirmed));
+        link.announcement = Some((page.clone(), confirmation));
         let topology = &self.topology;
         let assembly = link.assembler.add_page(page, topology.signed(), topology.operator_key());
         match &assembly {
@@ -72,16 +72,16 @@ impl Router {
         &mut self,
         peer: Peer,
         page: DirectoryPage,
-        is_confirmed: bool,
+        confirmation: Confirmation,
         now: Time,
     ) {
         let Some(connection) = peer.link else { return };
         if page.get_version() > self.topology.directory().version {
-            self.assemble_directory(peer, connection, page, is_confirmed, now);
+            self.assemble_directory(peer, connection, page, confirmation, now);
         } else if let Some(link) = self.links.get_mut(connection) {
             // Another source may have overtaken a transfer on this link.
             link.assembler = DirectoryAssembler::default();
-            link.announcement = Some((page, is_confirmed));
+            link.announcement = Some((page, confirmation));
             self.confirm_directory();
         }
     }
@@ -96,23 +96,18 @@ impl Router {
         }
     }
 
-    pub(super) fn is_directory_confirmed(&self) -> bool {
-        self.context.is_directory_confirmed.load(Ordering::Relaxed)
-    }
-
-    /// Admits devices from now on, if a confirmed relay has the same directory. In a new network none
-    /// is confirmed, so a majority suffices too. Each shard learns of this after the newest directory.
+    /// Takes the strongest confirmation of the relays with the same directory. In a new network none
+    /// has one, so a majority suffices too. Each shard learns of this after the newest directory.
     pub(super) fn confirm_directory(&mut self) {
-        if self.is_directory_confirmed() {
-            return;
-        }
         let links = self.peers.values().filter_map(|connection| self.links.get(*connection));
         let announcements = links.filter_map(|link| link.announcement.as_ref());
         let agreeing = announcements.filter(|(page, _)| page.is_page_of(self.topology.signed()));
         let has_majority =
             2 * (agreeing.clone().count() + 1) > self.topology.directory().relays.len();
-        if has_majority || agreeing.clone().any(|(_, is_confirmed)| *is_confirmed) {
-            self.context.is_directory_confirmed.store(true, Ordering::Relaxed);
+        let confirmations = agreeing.map(|(_, confirmation)| *confirmation);
+        let strongest = confirmations.chain(has_majority.then_some(Confirmation::Presumed)).max();
+        if let Some(confirmation) = strongest.filter(|it| *it > self.context.get_confirmation()) {
+            *self.context.directory_confirmation.lock() = confirmation;
             for shard in 0..self.context.shard_count {
                 self.send_to_shard(shard, ShardInput::DirectoryConfirmed);
             }
@@ -123,12 +118,12 @@ impl Router {
 
     pub(super) fn build_announcement(&self) -> PeerFrame {
         let page = self.topology.signed().build_announcement();
-        PeerFrame::Directory { page, is_confirmed: self.is_directory_confirmed() }
+        PeerFrame::Directory { page, confirmation: self.context.get_confirmation() }
     }
 
     pub(super) fn serve_directory(&mut self, peer: Peer, first_index: u32) {
-        let (page, is_confirmed) =
-            (self.topology.signed().build_page(first_index), self.is_directory_confirmed());
-        self.send_frame(peer, PeerFrame::Directory { page, is_confirmed });
+        let (page, confirmation) =
+            (self.topology.signed().build_page(first_index), self.context.get_confirmation());
+        self.send_frame(peer, PeerFrame::Directory { page, confirmation });
     }
 }

@@ -11,6 +11,7 @@ use hoska_wire::{RelayId, SignedDirectory};
 use super::Router;
 use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
+use crate::context::Confirmation;
 use crate::endpoint::{ConnectionKey, OutputState, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
@@ -46,8 +47,8 @@ pub(super) struct Link {
     phase: Phase,
     state: HolderState,
     pub assembler: DirectoryAssembler,
-    /// The peer's last page, and whether its directory was confirmed.
-    pub announcement: Option<(DirectoryPage, bool)>,
+    /// The peer's last page, and the confirmation of its directory.
+    pub announcement: Option<(DirectoryPage, Confirmation)>,
     pub sent_report_count: u64,
     pub acknowledged_report_count: u64,
     input: BytesMut,
@@ -191,12 +192,12 @@ impl Router {
         let peer = Peer { id: link.id, link: Some(connection) };
         match (link.phase, frame) {
             (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
-            (Phase::Greeted, PeerFrame::Directory { page, is_confirmed }) => {
-                self.receive_directory(peer, page, is_confirmed, now);
+            (Phase::Greeted, PeerFrame::Directory { page, confirmation }) => {
+                self.receive_directory(peer, page, confirmation, now);
                 self.admit_link(peer, connection, now);
             }
-            (Phase::Unknown, PeerFrame::Directory { page, is_confirmed }) => {
-                self.identify_link(peer, connection, page, is_confirmed, now)
+            (Phase::Unknown, PeerFrame::Directory { page, confirmation }) => {
+                self.identify_link(peer, connection, page, confirmation, now)
             }
             // The peer needs the directory to learn who this relay is.
             (Phase::Greeted | Phase::Removed, PeerFrame::DirectoryRequest(first_index)) => {
@@ -214,10 +215,10 @@ impl Router {
         peer: Peer,
         connection: ConnectionKey,
         page: DirectoryPage,
-        is_confirmed: bool,
+        confirmation: Confirmation,
         now: Time,
     ) {
-        let assembly = self.assemble_directory(peer, connection, page, is_confirmed, now);
+        let assembly = self.assemble_directory(peer, connection, page, confirmation, now);
         let is_listed = self.is_listed(&peer.id);
         let Some(link) = self.links.get_mut(connection) else { return };
         let is_former_relay = |signed: &SignedDirectory| {

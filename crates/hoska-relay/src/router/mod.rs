@@ -187,8 +187,8 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         match frame {
-            PeerFrame::Directory { page, is_confirmed } => {
-                self.receive_directory(peer, page, is_confirmed, now)
+            PeerFrame::Directory { page, confirmation } => {
+                self.receive_directory(peer, page, confirmation, now)
             }
             PeerFrame::DirectoryRequest(first_index) => self.serve_directory(peer, first_index),
             PeerFrame::State(state) => self.set_peer_state(peer, state),

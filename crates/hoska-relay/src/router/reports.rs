@@ -106,7 +106,7 @@ impl Router {
             route.reaches_home() && route.count_writable_holders() >= min_holder_count
         };
         let is_ready = self.state.is_available
-            && self.is_directory_confirmed()
+            && self.context.is_directory_confirmed()
             && metrics.damaged_events.get() == 0
             && self.completeness.is_caught_up()
             && self.routes.iter().all(can_save);

@@ -21,7 +21,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use hoska_wire::RelayId;
 use rustix::process::{Resource, Rlimit};
@@ -32,7 +31,7 @@ use tokio::task::JoinSet;
 use self::connect::{Connector, HandshakePool};
 use self::threads::Threads;
 use crate::config::{Limits, RelayConfig};
-use crate::context::Context;
+use crate::context::{Confirmation, Context};
 use crate::endpoint::Time;
 use crate::files::{self, FileError};
 use crate::holder::Holder;
@@ -42,6 +41,8 @@ use crate::topology::Topology;
 
 /// The newest directory that the relay has seen, in `data_dir`.
 const SAVED_DIRECTORY_FILE: &str = "directory.json";
+/// Exists in `data_dir` while the saved directory is [`Confirmation::Presumed`].
+const PRESUMED_MARKER_FILE: &str = "directory-is-presumed";
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 /// For the store and the links. A store that cannot open a file stops the relay.
 const RESERVED_DESCRIPTORS: usize = 384;
@@ -86,7 +87,7 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServeError> {
     let key = files::read_key(&config.key_file)?;
-    let (topology, is_saved) = load_topology(&config)?;
+    let (topology, confirmation) = load_topology(&config)?;
     let topology = Arc::new(topology);
     if topology.directory().find_relay(&key.public_key()).is_none() {
         return Err(ServeError::NotInDirectory(key.public_key()));
@@ -96,9 +97,7 @@ pub async fn serve(
     let shard_count =
         config.shard_count.map_or(core_count.min(MAX_DEFAULT_SHARD_COUNT), NonZeroUsize::get);
     let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT));
-    if !is_saved && topology.directory().relays.len() > 1 {
-        context.is_directory_confirmed.store(false, Ordering::Relaxed);
-    }
+    *context.directory_confirmation.lock() = confirmation;
 
     let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
     let recovery = tokio::task::spawn_blocking(move || {
@@ -125,8 +124,8 @@ pub async fn serve(
     let mut tasks = JoinSet::new();
     tasks.spawn_on(connector.clone().accept_connections(listener, socket_limit), &pool_handle);
     tasks.spawn(connector.clone().dial_relays(dial_receiver));
-    tasks.spawn(connector.clone().reload_directory(config.directory_file));
-    tasks.spawn(connector.save_directories(config.data_dir.join(SAVED_DIRECTORY_FILE)));
+    tasks.spawn(connector.clone().reload_directory(config.directory_file.clone()));
+    tasks.spawn(connector.save_directories(config.data_dir, config.directory_file));
     if let Some(listener) = metrics_listener {
         tasks.spawn(operator::serve_http(listener, context.clone()));
     }
@@ -141,8 +140,7 @@ pub async fn serve(
 }
 
 /// Returns the saved directory, or the configured one if that descends from it or none is saved.
-/// Also returns whether one is saved.
-fn load_topology(config: &RelayConfig) -> Result<(Topology, bool), FileError> {
+fn load_topology(config: &RelayConfig) -> Result<(Topology, Confirmation), FileError> {
     let topology = Topology::new(config.operator_key, files::read_json(&config.directory_file)?)
         .map_err(|_| FileError::invalid(&config.directory_file, "operator_key did not sign it"))?;
     let path = config.data_dir.join(SAVED_DIRECTORY_FILE);
@@ -153,8 +151,14 @@ fn load_topology(config: &RelayConfig) -> Result<(Topology, bool), FileError> {
         tracing::warn!(%error, "ignoring the saved directory");
     }
     Ok(match saved.ok() {
-        Some(saved) => (saved.try_update(topology.signed().clone()).unwrap_or(saved), true),
-        None => (topology, false),
+        Some(saved) => {
+            let is_presumed = config.data_dir.join(PRESUMED_MARKER_FILE).exists();
+            let confirmation =
+                if is_presumed { Confirmation::Presumed } else { Confirmation::Inherited };
+            (saved.try_update(topology.signed().clone()).unwrap_or(saved), confirmation)
+        }
+        None if topology.directory().relays.len() == 1 => (topology, Confirmation::Presumed),
+        None => (topology, Confirmation::Missing),
     })
 }
 

@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::http::{StatusCode, header};
@@ -20,10 +19,12 @@ use tokio_rustls::server::TlsStream;
 use super::connect::Connector;
 use super::event_loop::Command;
 use super::http_listener::BoundedListener;
+use super::{PRESUMED_MARKER_FILE, SAVED_DIRECTORY_FILE};
 use crate::admin::{AdminRequest, AdminResponse};
-use crate::context::Context;
-use crate::files;
+use crate::context::{Confirmation, Context};
+use crate::files::{self, FileError};
 use crate::message::RouterInput;
+use crate::topology::Topology;
 use crate::transport::{read_frame, write_frame};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -109,21 +110,21 @@ impl Connector {
     }
 
     /// Saves each newer directory, so that a restart does not forget revocations or relays.
-    pub async fn save_directories(self, path: PathBuf) {
+    pub async fn save_directories(self, data_dir: PathBuf, directory_file: PathBuf) {
         let mut topologies = self.mailboxes.topology.subscribe();
-        let (mut saved_version, mut has_failed) = (None, false);
+        let (mut saved_state, mut has_failed) = (None, false);
         loop {
-            let (path, topology) = (path.clone(), topologies.borrow_and_update().clone());
-            let version = Some(topology.directory().version);
+            let confirmation = self.context.get_confirmation();
+            let topology = topologies.borrow_and_update().clone();
+            let state = Some((topology.directory().version, confirmation));
             // A saved directory counts as confirmed at the next start.
-            if version != saved_version
-                && self.context.is_directory_confirmed.load(Ordering::Relaxed)
-            {
+            if state != saved_state && confirmation > Confirmation::Missing {
+                let (data_dir, directory_file) = (data_dir.clone(), directory_file.clone());
                 let write = tokio::task::spawn_blocking(move || {
-                    files::write_json(&path, topology.signed())
+                    save_directory(&topology, confirmation, &data_dir, &directory_file)
                 });
                 match write.await {
-                    Ok(Ok(())) => (saved_version, has_failed) = (version, false),
+                    Ok(Ok(())) => (saved_state, has_failed) = (state, false),
                     Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
                         tracing::warn!(%error, "cannot save the directory; retrying every second");
                     }
@@ -139,6 +140,30 @@ impl Connector {
     fn submit_directory(&self, directory: SignedDirectory) {
         self.mailboxes.router.send(Command::Input(RouterInput::Directory(directory)));
     }
+}
+
+fn save_directory(
+    topology: &Topology,
+    confirmation: Confirmation,
+    data_dir: &Path,
+    directory_file: &Path,
+) -> Result<(), FileError> {
+    let marker = data_dir.join(PRESUMED_MARKER_FILE);
+    if confirmation == Confirmation::Presumed && !marker.exists() {
+        files::write_atomically(&marker, &[])?;
+    }
+    files::write_json(&data_dir.join(SAVED_DIRECTORY_FILE), topology.signed())?;
+    if confirmation > Confirmation::Presumed && marker.exists() {
+        std::fs::remove_file(&marker).map_err(FileError::io(&marker))?;
+    }
+    // `directory_file` outlives the disk of `data_dir`, and decides which relays are a majority then.
+    let configured = files::read_json::<SignedDirectory>(directory_file);
+    if configured.is_ok_and(|it| it.get_version() < topology.directory().version)
+        && let Err(error) = files::write_json(directory_file, topology.signed())
+    {
+        tracing::warn!(%error, "cannot update directory_file; replace it before emptying data_dir");
+    }
+    Ok(())
 }
 
 pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {

@@ -14,7 +14,6 @@ mod session;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hoska_wire::frame::{Refusal, RelayFrame};
@@ -82,7 +81,7 @@ impl Shard {
     pub fn new(context: Arc<Context>, index: usize, topology: Arc<Topology>, now: Time) -> Self {
         let max_delay = Duration::from_millis(context.limits.max_coalescing_delay_ms.into());
         Self {
-            is_directory_confirmed: context.is_directory_confirmed.load(Ordering::Relaxed),
+            is_directory_confirmed: context.is_directory_confirmed(),
             context,
             index,
             topology,
