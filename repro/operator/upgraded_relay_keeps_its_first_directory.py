@@ -44,7 +44,7 @@ def check_directory(environment: Environment, is_control: bool) -> str | None:
     if poll_until(first.is_ready, 4):
         violations.append("expected a lone relay on an empty disk not to be ready, got ready")
     time.sleep(2)
-    if revoked.request("GET", "/v1/connectivity")["edge"]:
+    if revoked.request_json("GET", "/v1/connectivity")["edge"]:
         violations.append("expected a revoked credential to be refused, got a connection")
     revoked.stop()
 

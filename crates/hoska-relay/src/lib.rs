@@ -20,6 +20,7 @@ mod endpoint;
 pub mod files;
 mod fragments;
 mod holder;
+mod invitation_archive;
 mod message;
 mod metrics;
 pub mod ports;

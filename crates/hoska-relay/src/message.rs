@@ -133,6 +133,7 @@ pub(crate) struct DevicePublish {
     pub envelopes: EnvelopeBatch,
     /// See [`hoska_wire::frame::DeviceFrame::Publish`].
     pub is_repair: bool,
+    pub is_invitation: bool,
 }
 
 pub(crate) struct DeviceQuery {

@@ -14,6 +14,7 @@ use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
+use crate::invitation_archive::{build_entry, get_archive_topic, is_archive_topic};
 use crate::message::{PeerRequest, RouterInput};
 use crate::protocol::{PeerFrame, parse_publish};
 use crate::refusal::FULL;
@@ -82,6 +83,12 @@ impl Holder {
             Ok(parsed) => parsed,
             Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
         };
+        let invitations = envelopes.iter().filter(|_| is_archive_topic(&request.topic));
+        let entries = invitations.map(|invitation| build_entry(request.topic, invitation));
+        let entries: Vec<Envelope> = match entries.collect() {
+            Ok(entries) => entries,
+            Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
+        };
         let partitions = self.active_stand_ins.get(&self.context.id);
         let is_active_stand_in = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
         self.ingest.ready.push_back(Publish {
@@ -90,7 +97,7 @@ impl Holder {
             ids: Receipt::list_covered_ids(&envelopes),
             is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
             has_stand_in,
-            unstaged: envelopes.into(),
+            unstaged: envelopes.into_iter().chain(entries).collect(),
             cost,
             expires_at: now + PARK_TIMEOUT,
         });
@@ -165,6 +172,7 @@ impl Holder {
         }
         if !is_home {
             self.pull_control_history(topic)?;
+            self.pull_control_history(get_archive_topic(get_partition(&topic)))?;
         }
         if self.ingest.requested_ids.insert(dependency) {
             self.pull_events(

@@ -11,6 +11,7 @@ use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
 use super::routes::Role;
 use crate::endpoint::Time;
+use crate::invitation_archive::get_archive_topic;
 use crate::message::{DevicePublish, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
@@ -265,6 +266,8 @@ impl Router {
                 !is_full
             });
             let envelopes = publish.request.envelopes.clone();
+            let topic =
+                if publish.request.is_invitation { get_archive_topic(partition) } else { topic };
             self.send_to_all(
                 peers,
                 PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in },

@@ -16,6 +16,7 @@ use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
+use crate::invitation_archive::check_device_topic;
 use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish, peek_class};
 use crate::refusal::UNAVAILABLE;
@@ -93,6 +94,7 @@ impl Shard {
                 return Err(Refusal::Invalid("repeated Hello".into()));
             }
             (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
+                subscriptions.iter().try_for_each(|it| check_device_topic(&it.topic))?;
                 self.record_role(connection, mode, now)?;
                 self.add_subscriptions(connection, mode, subscriptions, now)?;
             }
@@ -292,6 +294,7 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        check_device_topic(&topic)?;
         let (group_partition, is_repair) = match kind {
             PublishKind::Events { is_repair } => (None, is_repair),
             PublishKind::Invitations(partition) => (Some(partition), false),
@@ -323,6 +326,7 @@ impl Shard {
             cost,
             envelopes,
             is_repair,
+            is_invitation: group_partition.is_some(),
         };
         self.send_to_router(RouterInput::Publish(publish));
         Ok(())
