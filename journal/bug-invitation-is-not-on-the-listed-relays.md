@@ -20,8 +20,24 @@ to homes with new disks.
 **Cost.** A new frame. Up to six copies of an invitation instead of three. A relay's scan offers the inboxes of its groups' members too, and a home
 lists those whose digests differ, so a new link has more to compare; this was not measured at the fleet's size. Relays see the partition of an invitation's group.
 
-**Limit.** The group's homes do not replicate invitations to each other. One that was down at the time, or became a home later, can be listed for a later message without
-having them, and a courier uploads them to the inbox only. The loss then takes every disk that has the invitation. Closing that needs the group's
-partition in the stored event, which changes the envelope format.
+## Homes that were down, and new homes
+
+The group's homes did not replicate invitations to each other. One that was down at the time, or became a home later, could be listed for a later message without
+having them. The stored invitation does not name its group, and the envelope format is fixed.
+
+Each partition now has a reserved topic (`invitation_archive.rs`). A holder of the group stores, in the same commit as an invitation, an event of that topic whose body is the
+invitation. Offers, scans, handover, completeness, the scrub and a rebuilt index treat it like any other, and a relay that stores it also stores the invitation. A stand-in pulls
+the topic with a group's control events. Devices may not read it, because it names the inbox topics of strangers.
+
+| Rejected | Why |
+|---|---|
+| A log record of (partition, inbox, event), with its own offers and pulls | It repeats the replication of topics. |
+| Offer whole inboxes to the group's homes | A device in 20 groups would have its inbox on up to 60 relays. |
+
+**Cost.** The group's holders store each invitation twice, and `stored_events` counts both. A stand-in copies the invitations of the whole partition.
+
+**Limit.** A stand-in that reaches no home gets the control events from a member, and members do not have the invitations of others. A courier does not know an invitation's group, and
+earlier releases did not name it. A returning home also signs before its first scan has ended. The loss then takes the inviting device and every disk that has the invitation.
+Refusing to sign in those cases would stop all saving on a side without a home. Closing it needs the invitations inside the grant, which changes the event format.
 
 **Tests.** `invitations::*` in the relay's core tests, one of them an expected failure for the limit, and `saving::invitation_is_uploaded_with_its_group`.
