@@ -1,4 +1,4 @@
-"""The first relay of a grown and upgraded network returns to its first directory on an empty disk."""
+"""The first relay of an upgraded network returns to its first directory on an empty disk."""
 
 import shutil
 import time
