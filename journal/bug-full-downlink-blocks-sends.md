@@ -26,13 +26,7 @@ A fetch of chunks reserved the length of a message for each, and the windows had
 **Regression.** The round trip of an offer counted as a queue, so the windows never grew to a chunk's length: 2 MB took 39 s on a fast link with 0.3 s. It is now
 discounted (`download_of_chunks_fills_a_fast_link_with_a_long_round_trip`, `repro/sync/download_takes_a_round_trip_per_chunk`).
 
-**Open.** A second tester (a model) found these, whose causes are from reading. No fix was attempted. Their scripts in `repro/sync` depend on timing.
-
-| Script | Cause |
-|---|---|
-| `busy_group_on_a_long_round_trip_blocks_sends` | With a round trip of 1.5 s, the pause of 4 s ends before the handshake and the round. |
-| `another_programs_transfer_stalls_sends` | An answer that takes 3 s looks like silence, which is a gap and discards the rounds in flight. |
-| `lan_peer_stands_in_on_a_congested_link` | A round trip of over 6 s looks like an outage, so a LAN peer allows sealing and a removed member reads on. |
+**Later finds** on links with deep buffers are in [their own entry](bug-deep-buffers-look-like-outages.md), whose fix replaced the ping by the relay's clock.
 
 **Cost.** A handshake for a send during such a flood, whose events are then downloaded in pages. A round trip per chunk on slow links.
 

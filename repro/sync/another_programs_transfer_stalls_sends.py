@@ -70,7 +70,7 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
             break
         if sent_count < MESSAGE_COUNT and now >= start_time + (sent_count + 1) * INTERVAL_S:
             for sender in senders:
-                send_times[text := f"{sender.name} {sent_count}"] = now
+                send_times[text := f"{sender.name} {sent_count}"] = time.monotonic()
                 sender.send_message(group_id, text, urgent=True)
         for text in list_texts(recipient, group_id):
             delays_s.setdefault(text, round(time.monotonic() - send_times[text], 1))

@@ -56,7 +56,7 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         if due_times_s and elapsed_s >= due_times_s[0]:
             due_time_s = due_times_s.pop(0)
             for sender in senders:
-                send_times_s[text := f"{sender.name} {due_time_s}"] = elapsed_s
+                send_times_s[text := f"{sender.name} {due_time_s}"] = time.monotonic() - start_time
                 sender.send_message(quiet_id, text, urgent=True)
         for text in list_texts(coordinator, quiet_id):
             delays_s.setdefault(text, round(time.monotonic() - start_time - send_times_s[text], 1))

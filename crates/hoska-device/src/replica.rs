@@ -219,6 +219,10 @@ pub trait Replica {
     /// Records whether the device has failed to reach relays, so that LAN peers stand in for them.
     fn set_relays_unreachable(&mut self, are_unreachable: bool);
 
+    /// Limits that to `groups`, for which the device has also failed since they have had drafts.
+    /// `None` is no limit, because the device is not dialing.
+    fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>);
+
     /// Records whether two disjoint paths with complete holders have confirmed that the device has
     /// the topic's control events and all messages that it may read. Unlike
     /// [`Replica::set_control_synced`], no timeout replaces that.

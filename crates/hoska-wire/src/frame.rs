@@ -157,6 +157,8 @@ pub enum DeviceFrame {
         /// Inbox events of one topic.
         envelopes: EnvelopeBatch,
     },
+    /// Measures the round trip. The response is [`RelayFrame::Echo`] with the same number.
+    Echo(u32),
 }
 
 /// A frame from a relay to a device.
@@ -256,7 +258,10 @@ pub enum RelayFrame {
     Fragment(Fragment),
     /// The relay's clock in wrapping milliseconds since any origin. It follows [`Self::Welcome`] and
     /// precedes the responses to uploads, so the device can tell which direction has delayed them.
+    /// It also follows every few kilobytes of live frames.
     Clock(u32),
+    /// The response to [`DeviceFrame::Echo`].
+    Echo(u32),
 }
 
 /// Holders that store the same events of a topic.

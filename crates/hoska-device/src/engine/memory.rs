@@ -62,6 +62,8 @@ pub struct Memory {
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub sync_clock: SyncClock,
     pub are_relays_unreachable: bool,
+    /// If set, LAN peers stand in for relays in these groups only.
+    pub redialed_groups: Option<BTreeSet<Topic>>,
     /// The followed topics that [`Self::is_synced`] has found outdated.
     pub outdated_topics: RefCell<BTreeSet<Topic>>,
     /// The topics of which the device has every event that relays had saved when it compared.
@@ -112,6 +114,7 @@ impl Memory {
             sync_times: BTreeMap::new(),
             sync_clock: SyncClock::default(),
             are_relays_unreachable: false,
+            redialed_groups: None,
             outdated_topics: RefCell::default(),
             peer_synced_topics: BTreeMap::new(),
             rotation_delay: None,
@@ -176,7 +179,8 @@ impl Memory {
         let min_time = self.sync_clock.get_min_sync_time();
         let is_synced = (self.follows_relays(topic)
             && self.covers_group(&self.sync_times, topic, min_time))
-            || self.has_peer_source(topic, min_time);
+            || (self.has_peer_source(topic, min_time)
+                && self.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic)));
         if !is_synced && self.is_followed(topic) {
             self.outdated_topics.borrow_mut().insert(topic);
         }

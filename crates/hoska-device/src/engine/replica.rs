@@ -125,6 +125,10 @@ impl Replica for Engine {
         self.memory.are_relays_unreachable = are_unreachable;
     }
 
+    fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>) {
+        self.memory.redialed_groups = groups;
+    }
+
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
         if is_confirmed {
             self.memory.confirmed_topics.insert(topic);

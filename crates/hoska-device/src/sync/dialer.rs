@@ -219,6 +219,17 @@ impl Dialer {
         self.replacement_time = Time::ZERO;
     }
 
+    pub fn cancel_backoffs(&mut self) {
+        self.urgent_time = Time::ZERO;
+        self.candidates.iter_mut().for_each(|candidate| candidate.retry_time = Time::ZERO);
+    }
+
+    /// Also ends the interval between the attempts for a listener.
+    pub fn forget_failures(&mut self) {
+        self.cancel_backoffs();
+        self.candidates.iter_mut().for_each(|candidate| candidate.last_failure_time = None);
+    }
+
     /// Records that a connection which had worked was lost or demoted.
     pub fn record_loss(&mut self, now: Time) {
         self.losses.increment(now);

@@ -23,6 +23,9 @@ const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
 /// others stand in for it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// On a link with a queue, a response can take this many round trips if TCP has to repeat a packet.
+pub(super) const LOSSY_ROUND_TRIP_COUNT: u32 = 4;
+
 /// A relay that owes a frame and has sent no byte for this long counts as unreachable.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -35,6 +38,8 @@ pub(super) fn read_min_start_time(replica: &mut impl Replica) -> SyncTime {
 pub(super) struct Freshness {
     /// Rounds that started earlier count for nothing.
     gap_time: SyncTime,
+    /// The replica's at the latest step.
+    resume_time: SyncTime,
     /// What the replica has been told.
     sync_times: BTreeMap<Topic, SyncTime>,
     refreshes: BTreeMap<Topic, Refresh>,
@@ -108,6 +113,39 @@ impl Freshness {
         self.fallbacks.values_mut().for_each(|fallback| *fallback = Fallback::new(timeout, now));
     }
 
+    /// Forgets which relays have failed to answer if the device has been suspended since, because they
+    /// may be reachable now. Returns whether there were any.
+    pub fn follow_suspension(
+        &mut self,
+        replica: &impl Replica,
+        timeout: Duration,
+        now: Time,
+    ) -> bool {
+        let resume_time = replica.get_resume_time();
+        let has_resumed = std::mem::replace(&mut self.resume_time, resume_time) < resume_time;
+        if self.timed_out_paths.is_empty() && self.fallbacks.values().all(|it| now < it.start_time)
+        {
+            return false;
+        }
+        replica.monitor_suspensions();
+        if has_resumed {
+            self.restart_fallbacks(timeout, now);
+            self.refreshes.clear();
+            self.timed_out_paths.clear();
+            self.is_unanswered = false;
+        }
+        has_resumed
+    }
+
+    /// Makes the unconfirmed topics wait for a new connection, whose relay may have a removal.
+    pub fn revoke_fallbacks(&mut self, replica: &mut impl Replica, now: Time) {
+        for (topic, fallback) in &self.fallbacks {
+            if now >= fallback.end_time && self.sync_times.remove(topic).is_some() {
+                replica.set_sync_time(*topic, None);
+            }
+        }
+    }
+
     /// Starts the rounds that `awaited_topics` need, and applies the fallbacks that are complete.
     pub fn advance(
         &mut self,
@@ -120,22 +158,23 @@ impl Freshness {
         let min_time = read_min_start_time(replica).max(self.gap_time);
         self.refreshes.retain(|topic, _| awaited_topics.contains(topic));
         self.timed_out_paths.retain(|(_, path)| links.get(path.connection).is_some());
+        let deadline = now + ANSWER_TIMEOUT + links.get_queue_delay() * LOSSY_ROUND_TRIP_COUNT;
         let mut exhaustive_topics = BTreeSet::new();
         for &topic in awaited_topics {
             if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time) {
                 continue;
             }
-            let new_refresh = Refresh { min_time, start_time: now, deadline: now + ANSWER_TIMEOUT };
+            let new_refresh = Refresh { min_time, start_time: now, deadline };
             let refresh = self.refreshes.entry(topic).or_insert(new_refresh);
             reconciler.discard_control_rounds(topic, refresh.min_time);
             let is_downloading = reconciler.is_downloading(topic, Class::Control);
             if is_downloading {
-                refresh.deadline = now + ANSWER_TIMEOUT;
+                refresh.deadline = deadline;
             } else if now >= refresh.deadline {
                 let paths = reconciler.list_uncompared_paths(topic);
                 self.timed_out_paths.extend(paths.into_iter().map(|path| (topic, path)));
                 self.is_unanswered |= reconciler.list_latest_rounds(topic).is_empty();
-                *refresh = Refresh { min_time, start_time: now, deadline: now + ANSWER_TIMEOUT };
+                *refresh = Refresh { min_time, start_time: now, deadline };
                 reconciler.discard_control_rounds(topic, min_time);
             }
             let Some(fallback) = self.fallbacks.get(&topic) else { continue };

@@ -9,6 +9,7 @@ use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use super::Time;
+use super::lag::LagMeter;
 use super::rate::RateMeter;
 
 /// What scheduling and jitter may add to a round trip.
@@ -28,10 +29,8 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A write, and so a TLS record, ends with the frame that reaches this length. A relay reads a record
 /// only as a whole, so a window in one record would be answered at once, and the link would idle.
 const RECORD_LENGTH: usize = 1000;
-/// A stream lags if live events precede the response to a ping for this long, and two round trips.
+/// A stream lags if its frames wait for this long and a round trip, in which a new connection is ready.
 const MAX_LAG: Duration = Duration::from_millis(1500);
-/// Fewer bytes of them show a stall and no queue.
-const MIN_LAG_LENGTH: usize = 4 << 10;
 /// A drained input buffer above this capacity is freed, so that an idle device stays small.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
 
@@ -66,6 +65,8 @@ pub(super) struct Link {
     /// When a listener or a direct connection was last needed, or a trial sent its query.
     pub last_use_time: Time,
     pub round_trip: Duration,
+    /// What a queue on the device's link currently adds to it.
+    pub queue_delay: Duration,
     /// When the last byte arrived, whether or not it completed a frame.
     pub last_progress: Time,
     /// When a fragment last arrived, or a byte of a frame that takes longer than
@@ -95,10 +96,7 @@ pub(super) struct Link {
     request_time: Option<Time>,
     /// When a heartbeat that was asked for is due, if nothing has arrived since.
     response_time: Option<Time>,
-    /// When a live event last arrived.
-    last_delivery_time: Option<Time>,
-    /// When [`Self::measure_lag`] sent its unanswered ping, and the bytes of live events since then.
-    lag_probe: Option<(Time, usize)>,
+    lag_meter: Option<LagMeter>,
     /// The most by which a silence has recently exceeded the heartbeat interval, and when.
     peak_lateness: (Duration, Time),
     input: BytesMut,
@@ -117,6 +115,7 @@ impl Link {
             started_at: now,
             last_use_time: now,
             round_trip: Duration::ZERO,
+            queue_delay: Duration::ZERO,
             last_progress: now,
             last_fragment_progress: now,
             receive_rate: RateMeter::default(),
@@ -133,8 +132,7 @@ impl Link {
             has_unsent_request: false,
             request_time: None,
             response_time: None,
-            last_delivery_time: None,
-            lag_probe: None,
+            lag_meter: None,
             peak_lateness: (Duration::ZERO, now),
             input: BytesMut::new(),
             next_request_id: 0,
@@ -206,7 +204,7 @@ impl Link {
     pub fn request_heartbeats(&mut self, intervals: [Duration; 2], now: Time) {
         // Asking again must not make a silent relay look alive.
         let previous_time =
-            if self.has_heartbeats() { self.get_heartbeat_time() } else { Time::MAX };
+            if self.has_heartbeats() { self.get_unqueued_heartbeat_time() } else { Time::MAX };
         self.response_time = Some(previous_time.min(now + self.get_bounded_round_trip()));
         self.intervals = intervals;
         let [interval_ms, idle_interval_ms] = intervals.map(|interval| interval.as_millis() as u32);
@@ -221,17 +219,10 @@ impl Link {
         }
     }
 
-    /// Returns whether answers queue behind live events, if `is_needed`. A relay responds to a ping
-    /// before anything that it has not written yet, so neither its load nor a slow holder looks alike.
-    pub fn measure_lag(&mut self, is_needed: bool, now: Time) -> bool {
-        let is_delivering = self.last_delivery_time.is_some_and(|time| now < time + MAX_LAG);
-        if is_needed && is_delivering && self.has_heartbeats() && self.lag_probe.is_none() {
-            self.request_heartbeats(self.intervals, now);
-            self.lag_probe = Some((now, 0));
-        }
-        let timeout = MAX_LAG + 2 * self.get_bounded_round_trip();
-        let is_lagging = |(time, length)| now >= time + timeout && length >= MIN_LAG_LENGTH;
-        is_needed && self.lag_probe.is_some_and(is_lagging)
+    /// Returns whether answers queue behind live events. A relay reads its clock as it writes, so
+    /// neither its load, a slow holder nor a queue on the uplink looks alike.
+    pub fn is_lagging(&self, now: Time) -> bool {
+        self.lag_meter.as_ref().is_some_and(|meter| meter.is_lagging(now))
     }
 
     fn has_heartbeats(&self) -> bool {
@@ -271,15 +262,13 @@ impl Link {
         while let Some(payload) = codec::split_frame(&mut self.input)? {
             is_large |= payload.len() > MAX_IDLE_CAPACITY;
             let frame = codec::decode(&payload)?;
-            match frame {
-                RelayFrame::Deliver { .. } => {
-                    self.last_delivery_time = Some(now);
-                    self.lag_probe.iter_mut().for_each(|(_, length)| *length += payload.len());
-                }
-                RelayFrame::Heartbeat | RelayFrame::Idle => {
-                    (self.last_delivery_time, self.lag_probe) = (None, None);
-                }
-                _ => {}
+            if let RelayFrame::Clock(time_ms) = frame {
+                let max_lag = MAX_LAG + self.get_bounded_round_trip();
+                let meter = self.lag_meter.get_or_insert_with(|| LagMeter::new(time_ms, now));
+                meter.record_time(time_ms, max_lag, now);
+            } else if let (RelayFrame::Deliver { .. }, Some(meter)) = (&frame, &mut self.lag_meter)
+            {
+                meter.live_length += payload.len();
             }
             frames.push(frame);
         }
@@ -316,6 +305,10 @@ impl Link {
 
     /// Returns when the next heartbeat is due if nothing else arrives.
     pub fn get_heartbeat_time(&self) -> Time {
+        self.get_unqueued_heartbeat_time() + self.queue_delay
+    }
+
+    fn get_unqueued_heartbeat_time(&self) -> Time {
         self.response_time
             .unwrap_or(self.last_progress + self.intervals[usize::from(self.is_relay_idle)])
     }
@@ -341,7 +334,8 @@ impl Link {
     /// Returns whether the relay has sent `Welcome`, and owes no frame that was due by `time`.
     pub fn is_answering(&self, time: Time) -> bool {
         self.phase == Phase::Welcomed
-            && self.get_heartbeat_time().min(self.request_time.unwrap_or(Time::MAX)) > time
+            && self.get_heartbeat_time() > time
+            && self.request_time.is_none_or(|request_time| request_time + self.queue_delay > time)
     }
 
     /// Returns whether a request sent now can be expected to be answered.

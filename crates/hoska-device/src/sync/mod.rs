@@ -14,6 +14,7 @@ mod downloads;
 mod estimator;
 mod freshness;
 mod history;
+mod lag;
 pub mod lan;
 mod link;
 mod links;

@@ -117,6 +117,23 @@ fn silent_standby_beside_an_omitting_edge_is_replaced_within_the_promise() {
     println!("{latencies:?}");
 }
 
+/// At most phases of the idle ping, that ping alone would notice the cut later.
+#[test]
+fn leaving_low_power_mode_checks_the_connections_at_once() {
+    for idle_time in iter_idle_times() {
+        let (mut world, mut history, [sender, member]) =
+            start_world(LinkProfile::REFERENCE, Duration::ZERO);
+        world.set_low_power(member, true);
+        world.run_for(PROMISE + idle_time);
+        world.cut_connections(member);
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.wait_until_saved(sender, PROMISE);
+        assert!(!world.devices[member].replica.has_events(&history.events));
+        world.set_low_power(member, false);
+        assert!(world.wait_for_history(member, &history, PROMISE) < Duration::from_secs(2));
+    }
+}
+
 #[test]
 fn device_redials_the_only_two_relays_after_a_change_of_address() {
     let (mut world, mut history) = (World::new(2), History::new(1, 10));

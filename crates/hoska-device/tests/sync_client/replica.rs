@@ -32,6 +32,7 @@ pub struct MemoryReplica {
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub resume_time: SyncTime,
     pub are_relays_unreachable: bool,
+    pub redialed_groups: Option<BTreeSet<Topic>>,
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
     pub topics: BTreeMap<Topic, TopicMode>,
@@ -64,6 +65,7 @@ impl MemoryReplica {
             sync_times: BTreeMap::new(),
             resume_time: SyncTime::ZERO,
             are_relays_unreachable: false,
+            redialed_groups: None,
             clock_time: SyncTime::ZERO,
             confirmed_topics: BTreeSet::new(),
             groups_with_drafts: BTreeSet::new(),
@@ -232,6 +234,10 @@ impl Replica for MemoryReplica {
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         self.sync_times.remove(&topic);
         self.sync_times.extend(time.map(|time| (topic, time)));
+    }
+
+    fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>) {
+        self.redialed_groups = groups;
     }
 
     fn set_relays_unreachable(&mut self, are_unreachable: bool) {

@@ -171,6 +171,43 @@ fn side_of_a_partition_seals_once_every_path_has_answered() {
     println!("first draft: {first:?}, later ones: {later:?}");
 }
 
+/// Leaves the author with its edge, while the other relays save a removal.
+fn start_partition() -> (World, History, usize) {
+    let (mut world, mut history, [admin, author]) = start_world(LinkProfile::SLOW, 0);
+    let edge = world.find_edge(author);
+    world.set_offline(author, true);
+    (world.relays[edge].side, world.relays[edge].is_silent) = (1, true);
+    world.run_for(PROMISE);
+    save_removal(&mut world, admin, &mut history);
+    world.set_offline(admin, true);
+    world.run_for(PROMISE);
+    world.relays[edge].is_silent = false;
+    (0..3).for_each(|relay| world.relays[relay].is_port_closed = relay != edge);
+    world.set_offline(author, false);
+    world.run_for(2 * PROMISE);
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    assert!(!world.devices[author].replica.has_events(&history.events));
+    (world, history, author)
+}
+
+#[test]
+fn other_relays_are_dialed_again_after_a_short_suspension_in_a_partition() {
+    let (mut world, history, author) = start_partition();
+    world.relays.iter_mut().for_each(|relay| relay.is_port_closed = false);
+    world.get_replica(author).resume_time = world.now;
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    assert!(world.devices[author].replica.has_events(&history.events));
+}
+
+#[test]
+fn new_connection_ends_the_sealing_without_a_confirmation() {
+    let (mut world, history, author) = start_partition();
+    world.relays.iter_mut().for_each(|relay| relay.is_port_closed = false);
+    world.run_until(PROMISE, |world| world.get_connectivity(author).standby.is_some());
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    assert!(world.devices[author].replica.has_events(&history.events));
+}
+
 #[test]
 fn silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 400);
@@ -219,6 +256,112 @@ fn peers_do_not_stand_in_while_a_late_handshake_advances() {
         assert!(!world.devices[author].replica.are_relays_unreachable);
         world.get_connectivity(author).edge.is_some()
     });
+}
+
+/// Applies the engine's rule.
+fn can_peers_stand_in(world: &World, device: usize, topic: Topic) -> bool {
+    let replica = &world.devices[device].replica;
+    replica.are_relays_unreachable
+        && replica.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic))
+}
+
+/// Raises the round trip by a second per second, as a transfer that fills a deep buffer does.
+fn fill_buffer(world: &mut World, device: usize, round_trip: Duration) {
+    let step = Duration::from_millis(100);
+    while world.devices[device].profile.round_trip < round_trip {
+        world.devices[device].profile.round_trip += step;
+        world.run_for(step);
+    }
+}
+
+#[test]
+fn peers_do_not_stand_in_for_relays_behind_a_full_buffer() {
+    for round_trip in [6, 8, 10, 14].map(Duration::from_secs) {
+        let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+        fill_buffer(&mut world, author, round_trip);
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        let end_time = world.now + 12 * PROMISE;
+        world.run_until(13 * PROMISE, |world| {
+            assert!(!can_peers_stand_in(world, author, history.topic), "{round_trip:?}");
+            world.now >= end_time
+        });
+    }
+}
+
+/// An expected failure of the README's known issues. Until the first response, the device has the
+/// same input as in an outage, during which a LAN must deliver within ten seconds.
+#[test]
+#[should_panic(expected = "peers stand in for relays that are only slow")]
+fn peers_do_not_stand_in_after_a_sudden_delay() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    world.devices[author].profile.round_trip = 2 * PROMISE;
+    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.run_for(MAX_SYNC_AGE);
+    let can_stand_in = can_peers_stand_in(&world, author, history.topic);
+    assert!(!can_stand_in, "peers stand in for relays that are only slow");
+}
+
+#[test]
+fn draft_costs_one_round_trip_behind_a_full_buffer() {
+    for round_trip in [2, 3, 4, 6, 8].map(Duration::from_secs) {
+        let (mut world, history, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
+        fill_buffer(&mut world, author, round_trip);
+        for idle_seconds in 15..20 {
+            world.run_for(Duration::from_secs(idle_seconds));
+            let elapsed = seal_draft(&mut world, author, history.topic, 6 * PROMISE);
+            assert!(elapsed < round_trip * 5 / 4, "{round_trip:?}: {elapsed:?}");
+        }
+    }
+}
+
+#[test]
+fn earlier_stalls_do_not_hide_a_gap() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
+    for _ in 0..4 {
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        world.stall_link(author, Duration::from_secs(12));
+        world.run_until(MAX_SYNC_AGE, |world| world.devices[author].replica.sync_times.is_empty());
+        world.run_for(Duration::from_secs(12));
+    }
+}
+
+#[test]
+fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
+    let cases = [false, true].map(|is_refused| (20..28).map(move |seconds| (is_refused, seconds)));
+    for (is_refused, outage_seconds) in cases.into_iter().flatten() {
+        let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+        let set_outage = |world: &mut World, is_down: bool| {
+            for relay in &mut world.relays {
+                relay.is_port_closed = is_down && is_refused;
+                relay.is_silent = is_down && !is_refused;
+            }
+        };
+        set_outage(&mut world, true);
+        world.cut_connections(author);
+        world.run_for(Duration::from_secs(outage_seconds));
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        let timeout = Duration::from_secs(3);
+        world.run_until(timeout, |world| can_peers_stand_in(world, author, history.topic));
+        world.get_replica(author).groups_with_drafts.clear();
+        world.run_for(Duration::from_millis(100));
+
+        set_outage(&mut world, false);
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.run_until(PROMISE, |world| {
+            assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
+            can_seal(world, author, history.topic)
+        });
+    }
+}
+
+#[test]
+fn device_connects_if_a_relay_takes_eight_seconds_to_respond() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    world.add_sender(&history);
+    // The first response follows two round trips.
+    let author = add_author(&mut world, LinkProfile::new(4000, 250, 50), &history, 0);
+    world.run_until(PROMISE, |world| world.get_connectivity(author).edge.is_some());
+    seal_draft(&mut world, author, history.topic, 3 * PROMISE);
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl LinkProfile {
 pub struct TestDevice {
     pub client: Client,
     pub replica: MemoryReplica,
-    profile: LinkProfile,
+    pub profile: LinkProfile,
     /// When the downlink and the uplink finish what is queued.
     idle_times: [Time; 2],
     has_input: bool,

@@ -16,6 +16,8 @@ const SLOW_READER_LENGTH: usize = 64 << 10;
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A reader is slow as soon as its live frames exceed this length.
 const MAX_LIVE_LENGTH: usize = 8 << 20;
+/// The clock follows this many bytes of live frames, so that the device can measure their queue.
+const CLOCK_INTERVAL_LENGTH: u32 = 4 << 10;
 /// The capacity that an empty live queue keeps.
 const RETAINED_CAPACITY: usize = 64;
 
@@ -78,6 +80,8 @@ pub(super) struct Outbox {
     live: VecDeque<(Handle, SharedFrame)>,
     live_length: usize,
     live_since: Time,
+    /// The bytes of live frames that have been written since their last clock.
+    untimed_length: u32,
     generation: Generation,
     /// The subscriptions whose frames were dropped. Until they are reported, all others are too.
     skipped_handles: BTreeSet<Handle>,
@@ -143,6 +147,7 @@ impl Outbox {
             RelayFrame::Welcome
                 | RelayFrame::Heartbeat
                 | RelayFrame::Idle
+                | RelayFrame::Echo(_)
                 | RelayFrame::Uploaded { .. }
                 | RelayFrame::Receipt { .. }
                 | RelayFrame::Close(_)
@@ -228,7 +233,7 @@ impl Outbox {
     }
 
     /// Appends the responses, live frames until they reach `max_length`, and the short answers.
-    pub fn take_live(&mut self, buffer: &mut Vec<u8>, max_length: usize) {
+    pub fn take_live(&mut self, buffer: &mut Vec<u8>, max_length: usize, now: Time) {
         self.take_responses(buffer);
         let end = buffer.len() + max_length;
         while buffer.len() < end
@@ -236,6 +241,11 @@ impl Outbox {
         {
             self.live_length -= frame.0.len();
             frame.write(handle, buffer);
+            self.untimed_length += frame.0.len() as u32;
+            if self.untimed_length >= CLOCK_INTERVAL_LENGTH {
+                self.untimed_length = 0;
+                codec::write_frame(&RelayFrame::Clock(now.as_millis() as u32), buffer);
+            }
         }
         if self.live.is_empty() {
             self.live.shrink_to(RETAINED_CAPACITY);

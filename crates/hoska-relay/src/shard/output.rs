@@ -74,7 +74,7 @@ impl Shard {
         let is_paced = self.live_delay.is_some();
         self.drain_outbox(connection, buffer, now, |outbox, buffer| {
             if !is_paced {
-                outbox.take_live(buffer, max_length);
+                outbox.take_live(buffer, max_length, now);
             } else if outbox.has_expedited_response() {
                 outbox.take_responses(buffer);
             }
@@ -99,7 +99,7 @@ impl Shard {
     ) {
         let mut answer_count = 0;
         self.drain_outbox(connection, buffer, now, |outbox, buffer| match traffic {
-            Traffic::Live => outbox.take_live(buffer, max_length),
+            Traffic::Live => outbox.take_live(buffer, max_length, now),
             Traffic::Backlog => answer_count = outbox.take_backlog(buffer, max_length),
         });
         self.page_queue.completion_count += answer_count;

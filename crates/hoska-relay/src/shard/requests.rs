@@ -192,6 +192,9 @@ impl Shard {
                 let frame = session.build_heartbeat();
                 self.send_response(connection, &frame, now);
             }
+            (_, DeviceFrame::Echo(number)) => {
+                self.send_response(connection, &RelayFrame::Echo(number), now);
+            }
             (_, DeviceFrame::Fragment(fragment)) => {
                 self.receive_fragment(connection, &fragment, now)
             }

@@ -194,7 +194,10 @@ impl Device {
 
     fn handle_frame(&mut self, frame: RelayFrame) {
         match frame {
-            RelayFrame::Welcome | RelayFrame::DirectoryRequest(_) | RelayFrame::Clock(_) => {}
+            RelayFrame::Welcome
+            | RelayFrame::DirectoryRequest(_)
+            | RelayFrame::Clock(_)
+            | RelayFrame::Echo(_) => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
             RelayFrame::Directory(page) => {
                 let key = derive_key(OPERATOR_SEED);

@@ -69,12 +69,12 @@ fn devices_fail_over_from_a_paused_edge() {
         let edge = load.senders[sender_index].wait_for_edge();
         let index = fixture.find_relay_index(edge);
         fixture.cluster.relays[index].process.send_signal(Signal::STOP).unwrap();
-        let deadline = Instant::now() + Duration::from_secs(10);
-        load.wait_for_progress();
-        // Hedges and fetches through the standby can deliver before the edge's timeout ends.
+        // The time budget of docs/sync.md for a silent edge.
+        let deadline = Instant::now() + Duration::from_millis(3800);
         let has_changed = || load.senders[sender_index].wait_for_edge() != edge;
         wait_until("the failover is due", || has_changed() || Instant::now() >= deadline);
         assert!(has_changed());
+        load.wait_for_progress();
         fixture.cluster.relays[index].process.send_signal(Signal::CONT).unwrap();
         load.wait_for_progress();
     }

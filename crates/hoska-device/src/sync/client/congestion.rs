@@ -10,21 +10,31 @@ use super::Client;
 use crate::sync::Time;
 use crate::sync::confirmations::get_fallback_timeout;
 
-/// Bounds how long downloads pause for one attempt, which takes a handshake and a round.
+/// Bounds how long downloads pause for one attempt, beside the round trips of a handshake and a round.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_ROUND_TRIP_COUNT: u32 = 4;
 
 impl Client {
     /// Closes the connections whose live streams delay drafts, and pauses the others' streams.
     pub(super) fn relieve_downlink(&mut self, now: Time) {
-        let is_delayed = self.freshness.is_delayed(now);
+        let has_drafts = self.freshness.get_request_time().is_some();
+        let is_lagging = self
+            .links
+            .iter_auditors()
+            .chain(self.links.edge())
+            .any(|id| self.links.get(id).is_some_and(|link| link.is_lagging(now)));
+        // A buffer that delays all connections has also dropped packets of each, and TCP needs longer
+        // to recover from that than a handshake takes.
+        let is_buffer_full = is_lagging && !self.links.get_queue_delay().is_zero();
         for connection in Vec::from_iter(self.sessions.keys().copied()) {
-            let Some(link) = self.links.get_mut(connection) else { continue };
-            if link.measure_lag(is_delayed, now) {
+            let Some(link) = self.links.get(connection) else { continue };
+            if has_drafts && (is_buffer_full || link.is_lagging(now)) {
                 // Its relay is reachable, so the others do not stand in for it before it is redialed.
                 let timeout = get_fallback_timeout(link.get_bounded_round_trip());
                 self.freshness.restart_fallbacks(timeout, now);
+                let round_trip = link.get_bounded_round_trip() + link.queue_delay;
+                self.pause_end_time = Some(now + MAX_PAUSE + round_trip * PAUSE_ROUND_TRIP_COUNT);
                 self.links.remove_link(connection);
-                self.pause_end_time = Some(now + MAX_PAUSE);
             }
         }
         self.pause_end_time = self.get_pause_end_time(now).filter(|time| now < *time);

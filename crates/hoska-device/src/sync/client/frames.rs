@@ -34,6 +34,7 @@ impl Client {
         let Some(frame) = self.lookups.filter_frame(connection, frame, now) else { return };
         match (frame, self.sessions.get_mut(&connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
+            (RelayFrame::Echo(number), _) => self.links.handle_echo(connection, number, now),
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)
             }

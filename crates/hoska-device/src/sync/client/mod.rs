@@ -217,9 +217,7 @@ impl Client {
             self.downloads.get_deadline(),
             self.waits.get_deadline(),
             self.get_pause_end_time(now),
-            self.outage
-                .map(|outage| outage.deadline)
-                .filter(|time| *time > now && !self.links.is_offline),
+            self.get_outage_deadline(now),
             store_deadline,
         ]
         .into_iter()

@@ -1,6 +1,6 @@
 //! Keeps the topics that drafts wait for current, and decides when LAN peers stand in for relays.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::Topic;
@@ -8,6 +8,8 @@ use hoska_wire::Topic;
 use super::Client;
 use crate::replica::{MAX_SYNC_AGE, Replica, SyncTime};
 use crate::sync::Time;
+use crate::sync::confirmations::get_fallback_timeout;
+use crate::sync::freshness::LOSSY_ROUND_TRIP_COUNT;
 
 /// How long a running device dials relays before it presumes them unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -19,14 +21,15 @@ const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(8500);
 const MIN_DIAL_TIME: Duration = Duration::from_millis(2500);
 
 /// A time in which no relay responds.
-#[derive(Clone, Copy)]
 pub(super) struct Outage {
     /// From when the relays count as unreachable.
-    pub deadline: Time,
+    deadline: Time,
     /// Whether a relay has accepted a connection meanwhile, which restarts the timeout.
     is_accepted: bool,
     /// The replica's clock at the latest step.
     step_time: SyncTime,
+    /// Since when each group has had drafts.
+    draft_times: BTreeMap<Topic, Time>,
 }
 
 impl Client {
@@ -39,20 +42,35 @@ impl Client {
             self.freshness.record_gap(replica);
         }
         let step_time = replica.read_clock();
+        let edge = self.links.edge().and_then(|id| self.links.get(id));
+        let round_trip = edge.map(|link| link.get_bounded_round_trip()).unwrap_or_default();
+        if self.freshness.follow_suspension(replica, get_fallback_timeout(round_trip), now) {
+            self.links.restart_attempts();
+        }
         // A device that was suspended has not dialed meanwhile.
-        let outage = self.outage.filter(|outage| {
+        let outage = self.outage.take().filter(|outage| {
             step_time - outage.step_time < MAX_SYNC_AGE
                 && replica.get_resume_time() <= outage.step_time
         });
         if is_silent && !self.links.is_offline {
             replica.monitor_suspensions();
         }
-        let is_accepted = self.links.has_accepted_attempt();
+        let groups = replica.get_groups_with_drafts();
+        let find_draft_time = |topic| outage.as_ref()?.draft_times.get(topic).copied();
+        if outage.is_some() && groups.iter().any(|topic| find_draft_time(topic).is_none()) {
+            self.links.expedite_attempts();
+        }
+        let draft_times =
+            groups.iter().map(|topic| (*topic, find_draft_time(topic).unwrap_or(now))).collect();
+        let accept_delay = self.links.find_accept_delay();
+        let is_accepted = accept_delay.is_some();
         self.outage = is_silent.then(|| match outage {
             // A captive portal accepts every attempt, so only the first one is progress.
-            Some(outage) if outage.is_accepted || !is_accepted => Outage { step_time, ..outage },
+            Some(outage) if outage.is_accepted || !is_accepted => {
+                Outage { step_time, draft_times, ..outage }
+            }
             _ => {
-                let timeout = match (outage, request_time) {
+                let timeout = match (&outage, request_time) {
                     (None, _) if self.edge.is_none() => FIRST_ANSWER_TIMEOUT,
                     // On a link that has been late before, the silence takes seconds to notice.
                     (None, Some(time)) => (time + FIRST_ANSWER_TIMEOUT)
@@ -60,16 +78,38 @@ impl Client {
                         .clamp(MIN_DIAL_TIME, UNREACHABLE_TIMEOUT),
                     _ => UNREACHABLE_TIMEOUT,
                 };
+                let round_trip = self.links.get_queue_delay().max(accept_delay.unwrap_or_default());
+                let timeout = timeout.max(round_trip * LOSSY_ROUND_TRIP_COUNT);
                 let deadline = now + self.estimate_subscription_time(now) + timeout;
                 let deadline = outage.map_or(deadline, |outage| deadline.max(outage.deadline));
-                Outage { deadline, is_accepted, step_time }
+                Outage { deadline, is_accepted, step_time, draft_times }
             }
         });
         replica.set_relays_unreachable(
             self.links.is_offline
-                || self.outage.is_some_and(|outage| now >= outage.deadline)
+                || self.outage.as_ref().is_some_and(|outage| now >= outage.deadline)
                 || self.freshness.is_unanswered,
         );
+        let redials = self.iter_redial_deadlines().filter(|(_, deadline)| now >= *deadline);
+        let is_dialing = is_silent && !self.links.is_offline;
+        replica.set_redialed_groups(is_dialing.then(|| redials.map(|(topic, _)| topic).collect()));
+    }
+
+    /// Iterates over the groups with drafts in an outage, each with the time at which the attempts
+    /// since its first draft have failed. Earlier ones do not show whether the uplink has returned.
+    fn iter_redial_deadlines(&self) -> impl Iterator<Item = (Topic, Time)> {
+        let timeout = self
+            .links
+            .find_accept_delay()
+            .map_or(MIN_DIAL_TIME, |delay| UNREACHABLE_TIMEOUT.max(delay * LOSSY_ROUND_TRIP_COUNT));
+        let draft_times = self.outage.iter().flat_map(|outage| &outage.draft_times);
+        draft_times.map(move |(topic, time)| (*topic, *time + timeout))
+    }
+
+    pub(super) fn get_outage_deadline(&self, now: Time) -> Option<Time> {
+        let outage = self.outage.as_ref().filter(|_| !self.links.is_offline)?;
+        let deadlines = self.iter_redial_deadlines().map(|(_, deadline)| deadline);
+        deadlines.chain([outage.deadline]).filter(|time| *time > now).min()
     }
 
     pub(super) fn refresh_awaited_topics(&mut self, replica: &mut impl Replica, now: Time) {

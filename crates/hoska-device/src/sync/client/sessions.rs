@@ -113,6 +113,7 @@ impl Client {
         if new_connections.is_empty() {
             return;
         }
+        self.freshness.revoke_fallbacks(replica, now);
         // The comparisons that drafts wait for precede the other subscriptions, which take seconds on 2G.
         let (preferred, others): (Vec<_>, Vec<_>) =
             self.subscriptions.list_as_changes().into_iter().partition(|(_, new)| {

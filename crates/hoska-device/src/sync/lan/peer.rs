@@ -98,6 +98,8 @@ pub(super) struct Peer {
     is_dialer: bool,
     /// Whether the peer has reported new events since the last pass over the topics began.
     has_peer_changed: bool,
+    /// Whether it has since the last heartbeat. It can rebuild the wraps of a key that it has opened.
+    may_have_new_wraps: bool,
     input: BytesMut,
     output: Output,
     own_tags: Option<Vec<TopicTag>>,
@@ -151,6 +153,7 @@ impl Peer {
             identity,
             is_dialer,
             has_peer_changed: false,
+            may_have_new_wraps: false,
             input: BytesMut::new(),
             output,
             own_tags: None,
@@ -232,6 +235,9 @@ impl Peer {
         if now >= self.next_heartbeat_time {
             (self.next_heartbeat_time, self.packet_bytes) = (now + HEARTBEAT_INTERVAL, 0);
             self.send(&PeerFrame::Heartbeat);
+            if std::mem::take(&mut self.may_have_new_wraps) {
+                self.reconciler.repeat_wrap_requests(replica)?;
+            }
         }
         Ok(std::mem::take(&mut self.output.bytes))
     }
@@ -293,7 +299,7 @@ impl Peer {
                 let refusal = Refusal::Unavailable { retry_after_ms: 0 };
                 self.reconciler.handle_refusal((CONNECTION, request_id), &refusal, now);
             }
-            PeerFrame::Changed => self.has_peer_changed = true,
+            PeerFrame::Changed => (self.has_peer_changed, self.may_have_new_wraps) = (true, true),
             // The peer repeats its requests, so a surplus can be dropped.
             PeerFrame::Missing(mut request) if self.peer_requests.len() < MAX_QUERIES => {
                 request.ids.truncate(MAX_LISTED_IDS);

@@ -33,6 +33,17 @@ impl Links {
         self.dialer.cancel_replacement_delay();
     }
 
+    /// Ends the backoffs of failed attempts, because a draft waits for the outcome of new ones.
+    pub fn expedite_attempts(&mut self) {
+        self.dialer.cancel_backoffs();
+    }
+
+    /// Also replaces the unanswered attempts, which the kernel may not repeat for seconds.
+    pub fn restart_attempts(&mut self) {
+        self.list_attempts(Phase::Connecting).into_iter().for_each(|id| self.remove_link(id));
+        self.dialer.forget_failures();
+    }
+
     /// Abandons a trial that is late, or else the other attempts to the same relay. Once enough are
     /// accepted, that includes all that an outage has accumulated.
     pub(super) fn handle_accepted(&mut self, connection: ConnectionId, now: Time) {
@@ -57,6 +68,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.handle_connected(now);
         let &mut Link { started_at, round_trip, purpose, .. } = link;
+        let handshake_delay = round_trip - link.get_bounded_round_trip();
         match purpose {
             Purpose::Direct => return,
             Purpose::Trial => return self.send_trial_query(connection, now),
@@ -68,7 +80,10 @@ impl Links {
                 self.remove_link(other);
             }
         }
+        let queue_delay =
+            if self.is_silent(now) { handshake_delay } else { self.get_queue_delay() };
         self.assign_role(connection, now);
+        self.set_queue_delay(queue_delay, now);
     }
 
     /// Puts a new connection before the first one that does not work. A silent edge needs no probe
@@ -107,6 +122,11 @@ impl Links {
             .then(|| (newest, self.links[&newest].started_at + ABANDON_TIMEOUT / 2))
     }
 
+    /// Returns the attempt that outlasts [`ABANDON_TIMEOUT`], because a round trip may be longer.
+    pub(super) fn find_extended_attempt(&self, now: Time) -> Option<ConnectionId> {
+        self.list_attempts(Phase::Connecting).first().copied().filter(|_| self.is_silent(now))
+    }
+
     /// Starts an attempt that is due, or abandons all if none is needed.
     pub(super) fn supervise_attempts(&mut self, now: Time) {
         if let Some((connection, time)) = self.find_recycled_attempt(now)
@@ -130,7 +150,8 @@ impl Links {
                 None => _ = self.open_link(entry, Purpose::Subscription, now),
             }
             self.dialer.record_attempt(now);
-            let unanswered = self.list_attempts(Phase::Connecting);
+            let mut unanswered = self.list_attempts(Phase::Connecting);
+            unanswered.retain(|id| now < self.links[id].started_at + ABANDON_TIMEOUT);
             if unanswered.len() > MAX_ATTEMPT_COUNT {
                 // The oldest is kept, because a slow link may need all of its time.
                 self.abandon_attempt(unanswered[1]);
@@ -203,7 +224,9 @@ impl Links {
     ) -> ConnectionId {
         let connection = ConnectionId(self.next_id);
         self.next_id += 1;
-        self.links.insert(connection, Link::new(&entry, purpose, now));
+        let mut link = Link::new(&entry, purpose, now);
+        link.queue_delay = self.get_queue_delay();
+        self.links.insert(connection, link);
         self.opened.push((connection, entry));
         connection
     }

@@ -16,7 +16,7 @@ const ACTIVE_INTERVAL: Duration = Duration::from_millis(800);
 const IDLE_INTERVAL: Duration = Duration::from_millis(8500);
 /// The device pings its standby, or a lone edge, after this silence. A heartbeat would still arrive
 /// once if only the device's packets are lost. It leaves time to reconnect over 2G.
-const PING_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// In low-power mode the others send no heartbeats, and are pinged with the standby this often.
 const LOW_POWER_INTERVAL: Duration = Duration::from_secs(60);
 

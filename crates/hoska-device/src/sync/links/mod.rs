@@ -4,6 +4,7 @@ mod attempts;
 mod failover;
 mod heartbeats;
 mod listeners;
+mod queue_delay;
 mod routes;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use rand::rngs::StdRng;
 
 use self::failover::Probe;
 use self::listeners::Demand;
+use self::queue_delay::QueueMeter;
 use super::backoff::RecentCount;
 use super::dialer::{ABANDON_TIMEOUT, Dialer};
 use super::link::{FAULT_MEMORY, Link, Phase, Purpose};
@@ -40,6 +42,7 @@ pub(super) struct Links {
     /// The edge, the standby, and then the listeners.
     subscribed: Vec<ConnectionId>,
     probe: Option<Probe>,
+    queue_meter: QueueMeter,
     demand: Demand,
     directory: Directory,
     dialer: Dialer,
@@ -63,6 +66,7 @@ impl Links {
             links: BTreeMap::new(),
             subscribed: Vec::new(),
             probe: None,
+            queue_meter: QueueMeter::default(),
             demand: Demand::new(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
@@ -128,6 +132,7 @@ impl Links {
             auditors
                 .for_each(|(_, link)| link.has_overlapped_edge |= link.phase != Phase::Connected);
         }
+        self.record_late_bytes(connection, now);
         let Some(link) = self.links.get_mut(&connection) else { return Vec::new() };
         if link.phase == Phase::Connecting {
             (link.phase, link.last_progress) = (Phase::Accepted, now);
@@ -188,7 +193,7 @@ impl Links {
         if self.is_offline {
             return self.close_all();
         }
-        let expired: Vec<_> = self.iter_expiries().filter(|(_, time)| now >= *time).collect();
+        let expired: Vec<_> = self.iter_expiries(now).filter(|(_, time)| now >= *time).collect();
         for (connection, _) in expired {
             match self.links[&connection].purpose {
                 Purpose::Subscription => self.fail_link(connection, "timed out", now),
@@ -201,6 +206,7 @@ impl Links {
         self.supervise_listeners(now);
         self.update_intervals(now);
         self.send_pings(now);
+        self.send_due_echoes(now);
         self.supervise_attempts(now);
         self.start_trial(now);
     }
@@ -218,10 +224,11 @@ impl Links {
             self.get_failover_time(),
             self.select_trial(now).map(|(_, time)| time),
             self.demand.cut_homes_update_time,
+            self.queue_meter.next_echo_time,
         ];
         let attempt = self.select_attempt(now);
         (silences.chain(supervision).flatten().filter(|time| *time > now))
-            .chain(self.iter_expiries().map(|(_, time)| time))
+            .chain(self.iter_expiries(now).map(|(_, time)| time))
             .chain(attempt.map(|(_, time)| time))
             .min()
     }
@@ -253,10 +260,14 @@ impl Links {
         }
     }
 
-    fn iter_expiries(&self) -> impl Iterator<Item = (ConnectionId, Time)> {
+    fn iter_expiries(&self, now: Time) -> impl Iterator<Item = (ConnectionId, Time)> {
+        let extended_attempt = self.find_extended_attempt(now);
         self.links.iter().map(move |(connection, link)| {
             let timeout = match link.phase {
-                Phase::Connecting => link.started_at + ABANDON_TIMEOUT,
+                Phase::Connecting if extended_attempt == Some(*connection) => {
+                    link.started_at + STALL_TIMEOUT
+                }
+                Phase::Connecting => link.started_at + ABANDON_TIMEOUT + link.queue_delay,
                 // Abandoning it sooner would waste a busy relay's work, and retries would keep it busy.
                 Phase::Accepted => link.started_at + 2 * STALL_TIMEOUT,
                 _ => {

@@ -1,5 +1,7 @@
 //! Which relays the device reaches through each connection, by the reports of those connections.
 
+use std::time::Duration;
+
 use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
 use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
 use hoska_wire::query::Query;
@@ -107,9 +109,10 @@ impl Links {
         links.map(|(connection, _)| connection)
     }
 
-    /// Returns whether a relay has accepted a connection and not yet completed its handshake.
-    pub fn has_accepted_attempt(&self) -> bool {
-        self.links.values().any(|link| link.phase == Phase::Accepted)
+    /// Returns the least time that a relay took to accept a connection whose handshake is pending.
+    pub fn find_accept_delay(&self) -> Option<Duration> {
+        let links = self.links.values().filter(|link| link.phase == Phase::Accepted);
+        links.map(|link| link.last_progress.saturating_sub(link.started_at)).min()
     }
 
     /// Iterates over the edge and the auditors.

@@ -39,6 +39,16 @@ impl Reconciler {
         Ok(())
     }
 
+    /// Requests the unopened keys again, because their holders may have obtained the wraps since.
+    pub fn repeat_wrap_requests(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
+        let mut topics = Vec::new();
+        for (topic, state) in &mut self.topics {
+            let fetched_keys = std::mem::take(&mut state[Class::Control].fetched_keys);
+            topics.extend(fetched_keys.values().any(|ids| !ids.is_empty()).then_some(*topic));
+        }
+        topics.into_iter().try_for_each(|topic| self.request_wraps(replica, topic))
+    }
+
     /// Returns whether drafts wait for the control events of `topic`.
     pub fn is_preferred(&self, topic: Topic) -> bool {
         self.preferred_topics.contains(&topic)
