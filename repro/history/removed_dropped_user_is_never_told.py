@@ -26,6 +26,8 @@ def run_removal(environment, is_control):
     # An offline admin adds the joiner and is removed before it reconnects, which drops the joiner.
     admin.stop()
     admin.start(offline=True).add_members(group_id, [joiner])
+    # An export seals the queued addition.
+    admin.export_lines()
     admin.stop()
     creator.remove_member(group_id, admin_id)
     admin.start()

@@ -30,6 +30,8 @@ def run_removal(cluster: Cluster) -> tuple[object, object]:
     creator.remove_member(group_id, junior.user_id)
     wait_for_uploads(creator)
     junior.add_members(group_id, [joiner])
+    # An export seals the queued addition.
+    junior.export_lines()
     restart_device(junior)
     wait_for_membership([joiner], group_id, "dropped", 30)
     wait_until(

@@ -46,7 +46,7 @@ def run(environment: Environment) -> tuple[bool, str]:
             for _ in range(BATCH_LENGTH)
         )
         connection.send_frame(
-            bytes([3, request_id]) + encode_varint(BATCH_LENGTH) + b"".join(envelopes)
+            bytes([3, request_id]) + encode_varint(BATCH_LENGTH) + b"".join(envelopes) + b"\0"
         )
         time.sleep(0.15)
     event_count = BATCH_COUNT * BATCH_LENGTH
