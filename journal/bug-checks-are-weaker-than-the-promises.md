@@ -20,9 +20,14 @@ those of the rounds. With all relays slow, a flood delays a quiet group by less 
 message that keeps a single copy for 60 s, which the product no longer allows. The bounds of 160 and 3,500 ms for 100
 quiet topics belong to no promise, and sealing on two paths cannot meet them; that is a recorded cost of promise 5.
 
-**Not reached.** The exemptions of the benchmark (K83) and the black-box check (K85); the loosened
-failover bound (K86); scenarios that pass or fail with any change of timing (K88); the weak
-replacement scenario (K89); and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0
+The benchmark's checker (K83) no longer multiplies link time by 1.25 in a deadline, and `t4-reconnect` was clean without it in one run. Grants and removals have deadlines,
+and only a change's own error excuses its missing event. A full link and a partition still extend deadlines, which follows from "backlog" and "reachable".
+
+`relay-replacement` passes without pulls between relays (K89), because connected members upload what a relay lacks. `relay-handover` does the same to the relays while no member is connected.
+
+**Not reached.** The exemptions of the black-box check (K85); the loosened
+failover bound (K86); scenarios that pass or fail with any change of timing (K88); 
+and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0
 missed cannot be attributed afterwards.
 
 Of K90, a test now runs 40 random seeds in which a transaction releases one event. No planted defect has been tried against it.

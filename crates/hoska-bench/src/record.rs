@@ -51,6 +51,7 @@ pub enum Entry {
     },
     /// A scheduled operation other than a send failed.
     OperationFailed {
+        change: Option<ChangeIndex>,
         error: String,
     },
     /// The device confirmed an import of `count` orphans.

@@ -82,6 +82,11 @@ fn lost_disks_and_replaced_relays_violate_no_promise() {
 }
 
 #[test]
+fn relays_hand_over_the_history_while_no_member_is_connected() {
+    run_fault_scenario("relay-handover");
+}
+
+#[test]
 fn dishonest_relay_violates_no_promise() {
     let report = run_fault_scenario("dishonest-relay");
     assert!(report["totals"]["rejected_event_count"].as_u64().unwrap() > 0);

@@ -23,7 +23,8 @@ impl DeviceCheck<'_> {
         let incoming =
             incoming.iter().map(|it| (schedule.get_send(*it), apply_times.get(it).copied()));
         for interval in device.iter_interruptions() {
-            let idle_time = (deadlines.downlink.find_idle_time(interval.end))
+            let backlog_time = deadlines.downlink.find_idle_time(interval.end) - interval.end;
+            let idle_time = (interval.end + (backlog_time as f64 * CATCH_UP_FACTOR) as Micros)
                 .max(self.links.relay_egress.find_idle_time(interval.end));
             let deadline = idle_time + RECONNECT_TIME;
             let next_outage = device.outages.iter().find(|it| it.interval.start > interval.end);

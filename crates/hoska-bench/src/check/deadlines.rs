@@ -7,7 +7,8 @@ use super::link_time::{LinkQueue, Links};
 use crate::clock::Micros;
 use crate::scenario::Direction;
 use crate::schedule::{
-    DELIVERY_LIMIT, Device, Schedule, Send, SendIndex, add_time_between, count_time_between,
+    Change, DELIVERY_LIMIT, Device, GroupIndex, Schedule, Send, SendIndex, add_time_between,
+    count_time_between,
 };
 
 pub struct Deadlines<'a> {
@@ -51,11 +52,22 @@ impl<'a> Deadlines<'a> {
     /// Once the message is saved, its sender's link and outages have no effect.
     pub fn find_deadline(&self, index: SendIndex) -> Deadline {
         let (send, save_time) = (self.schedule.get_send(index), self.outcomes.get_save_time(index));
+        self.compute_deadline(send, self.get_arrival_time(index), save_time)
+    }
+
+    /// The same for the event of a grant or removal, as if it were an empty message.
+    pub fn find_change_deadline(&self, change: &Change, group: GroupIndex) -> Deadline {
+        let send =
+            Send { time: change.time, device: change.actor, group, text_length: 0, reply: None };
+        self.compute_deadline(&send, change.time, Micros::MAX)
+    }
+
+    fn compute_deadline(&self, send: &Send, arrival_time: Micros, save_time: Micros) -> Deadline {
         let uplink = &self.links.uplinks[send.device as usize];
         let upload_end = uplink.find_idle_time(send.time).min(save_time);
-        let mut reachable_time = (self.downlink.find_idle_time(self.get_arrival_time(index)))
+        let mut reachable_time = (self.downlink.find_idle_time(arrival_time))
             .max(upload_end + self.downlink.get_transmission_time(send.get_link_bytes()));
-        let downtime = self.list_downtime(index);
+        let downtime = self.list_downtime(send, save_time);
         loop {
             let time = add_time_between(downtime.iter().cloned(), reachable_time, DELIVERY_LIMIT);
             let mut interruptions = self.iter_interruptions(send, save_time);
@@ -74,8 +86,8 @@ impl<'a> Deadlines<'a> {
 
     /// Returns the time from `send` until `apply_time`, less the downtime of a link that it needs.
     pub fn compute_latency(&self, send: SendIndex, apply_time: Micros) -> Micros {
-        let send_time = self.schedule.get_send(send).time;
-        count_time_between(self.list_downtime(send).into_iter(), send_time..apply_time)
+        let (send, save_time) = (self.schedule.get_send(send), self.outcomes.get_save_time(send));
+        count_time_between(self.list_downtime(send, save_time).into_iter(), send.time..apply_time)
     }
 
     /// Iterates over the times in which `send` cannot leave its sender for the recipient:
@@ -110,10 +122,9 @@ impl<'a> Deadlines<'a> {
         add_time_between(separations, self.links.get_departure_time(send), 0)
     }
 
-    fn list_downtime(&self, send: SendIndex) -> Vec<Range<Micros>> {
-        let sender = self.schedule.get_device(self.schedule.get_send(send).device);
-        let sender_gaps =
-            truncate_intervals(sender.iter_downtime(), self.outcomes.get_save_time(send));
+    fn list_downtime(&self, send: &Send, save_time: Micros) -> Vec<Range<Micros>> {
+        let sender = self.schedule.get_device(send.device);
+        let sender_gaps = truncate_intervals(sender.iter_downtime(), save_time);
         let mut gaps: Vec<_> = sender_gaps.chain(self.recipient.iter_downtime()).collect();
         gaps.sort_unstable_by_key(|gap| gap.start);
         gaps

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hoska_device::model::Change;
+use hoska_device::model::{Change, EventKind};
 
 use super::DeviceCheck;
 use super::deadlines::{Deadline, Deadlines};
@@ -35,6 +35,7 @@ impl DeviceCheck<'_> {
         let deadlines =
             Deadlines::new(schedule, self.outcomes, self.links, device, incoming.iter().copied());
         self.measure_catch_ups(&deadlines, &incoming, apply_times);
+        self.check_change_deadlines(&deadlines, feed);
         let latencies = entitled.into_iter().filter_map(|(access_end, send)| {
             let apply_time = apply_times.get(&send).copied();
             Some((self.check_delivery(&deadlines, access_end, send, apply_time)?, send))
@@ -46,6 +47,35 @@ impl DeviceCheck<'_> {
             if schedule.find_membership(device.user, schedule.get_send(send).group).is_none() {
                 let description = format_args!("read send {send} of a group that it was never in");
                 self.add_violation(Promise::Removal, description);
+            }
+        }
+    }
+
+    /// Checks that each grant and removal reaches the devices that are members throughout the run.
+    fn check_change_deadlines(&mut self, deadlines: &Deadlines, feed: &[TimedEntry]) {
+        let (schedule, device) = (self.schedule, self.schedule.get_device(self.device));
+        let is_permanent = |it: &&Membership| {
+            it.grant.or(it.removal).or(device.link).or(device.revocation).is_none()
+        };
+        for &Membership { group, .. } in
+            schedule.list_memberships(self.device).iter().filter(is_permanent)
+        {
+            for &index in &schedule.get_group(group).changes {
+                let change = schedule.get_change(index);
+                let event = self.outcomes.find_change_event(index, group);
+                let entry = feed.iter().find(|(_, it)| {
+                    (it.change, it.kind, Some(it.event))
+                        == (Change::Applied, EventKind::Membership, event)
+                });
+                let due_time = deadlines.find_change_deadline(change, group).time;
+                // The final member list shows a change that is never applied.
+                if let Some(&(time, _)) = entry.filter(|(time, _)| *time > due_time) {
+                    let [time, due_time] = [time, due_time].map(to_seconds);
+                    let description = format_args!(
+                        "applied change {index} at {time:.1} s; due at {due_time:.1} s"
+                    );
+                    self.add_violation(Promise::TenSeconds, description);
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::report::ClassMeasurements;
 use crate::scenario::Direction;
 use crate::schedule::{Device, Schedule, SendIndex, add_time_between};
 
-/// Messages that waited for the end of an outage may take this multiple of their link time.
+/// Target T4 allows a catch-up this multiple of its link time. The ten seconds do not.
 pub const CATCH_UP_FACTOR: f64 = 1.25;
 
 /// One direction of a device's link, which transmits whenever it is up and a message is waiting.
@@ -66,9 +66,7 @@ impl<'a> Links<'a> {
 impl LinkQueue<'_> {
     /// Adds a message, and returns the time at which it has passed. `time` must not decrease.
     pub fn enqueue(&mut self, time: Micros, bytes: u64) -> Micros {
-        let has_waited = self.device.outages.iter().any(|outage| outage.interval.contains(&time));
-        let factor = if has_waited { CATCH_UP_FACTOR } else { 1.0 };
-        let duration = (self.get_transmission_time(bytes) as f64 * factor) as Micros;
+        let duration = self.get_transmission_time(bytes);
         let period = self.busy_periods.pop_if(|period| period.end > time).unwrap_or(time..time);
         let outages = self.device.outages.iter().map(|outage| outage.interval.clone());
         let end = add_time_between(outages, period.end, duration);

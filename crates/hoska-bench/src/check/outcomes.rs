@@ -209,7 +209,7 @@ impl DeviceCheck<'_> {
                         .failures
                         .add(|| format!("device {device}, send {send}: {error}"));
                 }
-                Entry::OperationFailed { ref error } => {
+                Entry::OperationFailed { ref error, .. } => {
                     self.measurements.failures.add(|| format!("device {device}: {error}"));
                 }
                 _ => {}
@@ -231,14 +231,12 @@ impl DeviceCheck<'_> {
             }
             ChangeKind::Link { .. } | ChangeKind::Revoke { .. } => false,
         };
-        let unfinished_count = changes.filter(lacks_event).count();
-        let error_count =
-            self.iter_entries().filter(|it| matches!(it, Entry::OperationFailed { .. })).count();
-        if unfinished_count > error_count {
-            let description = format_args!(
-                "{unfinished_count} membership changes have no event, and {error_count} operations failed"
-            );
-            self.add_violation(Promise::RefuseNeverLose, description);
+        for (index, _) in changes.filter(lacks_event).collect::<Vec<_>>() {
+            let is_error = |entry: &Entry| matches!(*entry, Entry::OperationFailed { change, .. } if change == Some(index));
+            if !self.iter_entries().any(is_error) {
+                let description = format_args!("change {index} has neither an event nor an error");
+                self.add_violation(Promise::RefuseNeverLose, description);
+            }
         }
     }
 }

@@ -500,10 +500,24 @@ fn change_without_an_event_needs_an_explicit_error() {
         entries.retain(|entry| !matches!(entry, Entry::Changed { change: 0, .. }))
     });
     assert!(run.check().violations.contains_key(&Promise::RefuseNeverLose));
-    run.edit_entries(actor, |entries| {
-        entries.push(Entry::OperationFailed { error: String::new() })
-    });
-    assert!(!run.check().violations.contains_key(&Promise::RefuseNeverLose));
+    for (change, is_excused) in [(None, false), (Some(1), false), (Some(0), true)] {
+        run.edit_entries(actor, |entries| {
+            entries.push(Entry::OperationFailed { change, error: String::new() })
+        });
+        assert_eq!(run.check().violations.contains_key(&Promise::RefuseNeverLose), !is_excused);
+    }
+}
+
+#[test]
+fn late_membership_change_is_a_violation() {
+    for (delay, expected) in [(9 * SECOND, &[][..]), (11 * SECOND, &[Promise::TenSeconds])] {
+        let mut run = Run::build("");
+        run.edit_entries(run.find_delivery().0, |entries| {
+            let changes = iter_feed(entries).filter(|entry| entry.kind == EventKind::Membership);
+            changes.for_each(|entry| entry.time += delay);
+        });
+        run.assert_violations(expected);
+    }
 }
 
 #[test]

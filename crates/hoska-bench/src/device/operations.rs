@@ -42,7 +42,11 @@ impl Application {
                 Operation::ReplayEvents => self.replay_events().await,
             };
             if let Err(error) = result {
-                self.append(&Entry::OperationFailed { error: format!("{error:#}") })?;
+                let change = match *operation {
+                    Operation::Change(change, _) => Some(change),
+                    _ => None,
+                };
+                self.append(&Entry::OperationFailed { change, error: format!("{error:#}") })?;
             }
         }
         let batches = sends.iter().flat_map(|(&group, sends)| {

@@ -39,7 +39,7 @@ impl Application {
                         Some(event) => Entry::Changed { change, group, event },
                         None => {
                             let error = format!("queued change {change} has no event");
-                            Entry::OperationFailed { error }
+                            Entry::OperationFailed { change: Some(change), error }
                         }
                     })?;
                 }
