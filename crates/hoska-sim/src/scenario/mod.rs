@@ -203,7 +203,7 @@ pub enum Step {
     CorruptLog(usize),
     /// Makes the untrusted relay dishonest, or honest again.
     SetMisbehavior(Option<Misbehavior>),
-    /// Sets the retention period in seconds. The checkers have no exemption for expired messages.
+    /// Sets the retention period in seconds. Only the deadlines have an exemption for expired messages.
     SetRetention(u32),
     /// Adds a relay to the directory.
     AddRelay,

@@ -180,13 +180,12 @@ fn late_message_that_expires_after_its_epoch_is_counted() {
     let (mut run, _) = expire_messages();
     run.set_offline(&[1], true);
     let late = publish_late_message(&mut run);
-    // The ten-second check does not model retention, and expects device 2 to get what it has missed.
-    run.set_offline(&[2], true);
     run.wait(u64::from(RETENTION_SECONDS) * 1300);
     run.set_offline(&[1], false);
     run.wait(3000);
+    // Device 1 would get the message if its connected author uploaded it again.
     assert!(!run.is_applied(1, late.start));
-    assert_eq!(count_missed(&mut run, 1), 1);
+    assert_eq!([1, 2].map(|device| count_missed(&mut run, device)), [1, MESSAGE_COUNT]);
 }
 
 #[test]

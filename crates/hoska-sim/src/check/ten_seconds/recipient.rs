@@ -219,7 +219,7 @@ impl<'a> Recipient<'a> {
             Body::Notice { .. } => Duration::ZERO,
             _ => self.find_join_time(event.topic, self.device)?,
         };
-        if self.has_expired(event) {
+        if self.has_expired(event) || self.has_outlived_retention(event) {
             return None;
         }
         self.compute_earliest_deadline(Some(event), |node| {
@@ -308,6 +308,32 @@ impl<'a> Recipient<'a> {
     /// Returns since when `member` has been live in `topic`, by the events that the device can reach.
     fn find_join_time(&self, topic: Id, member: usize) -> Option<Duration> {
         self.simulation.deadlines.members.get(&(self.device, topic, member))
+    }
+
+    /// Returns whether relays may have deleted the message `event`, which members then do not supply:
+    /// it and a key that replaces its own were stored a period ago, and so was every stored reply.
+    fn has_outlived_retention(&self, event: &Event) -> bool {
+        let Simulation { deadlines, history, world, .. } = self.simulation;
+        let period = world.operator.directory.retention_seconds;
+        let (Some(period), &Body::Message { key, .. }) = (period, &event.body) else {
+            return false;
+        };
+        let find_store_time = |id: Id| {
+            let relays = 0..world.relays.len();
+            relays.filter_map(|relay| deadlines.relay_contents.get_store_time(relay, id)).min()
+        };
+        let cutoff = self.simulation.get_time().saturating_sub(Duration::from_secs(period.into()));
+        let is_old = |id: Id| find_store_time(id).is_some_and(|time| time < cutoff);
+        let replaces_key = |&id: &Id| {
+            let is_key = history.find_event(id).is_some_and(|it| it.key.is_none());
+            is_key && id != key && history.get_control(id).past.contains(&key) && is_old(id)
+        };
+        let events = deadlines.event_ids.iter().filter_map(|&id| history.find_event(id));
+        let mut stored_replies = events
+            .filter(|it| it.dependencies.contains(&event.id) && find_store_time(it.id).is_some());
+        is_old(event.id)
+            && deadlines.control_ids[&event.topic].iter().any(replaces_key)
+            && stored_replies.all(|reply| self.has_outlived_retention(reply))
     }
 
     /// A scenario that shortens the orphan lifetime tells the device to stop requesting an event.
