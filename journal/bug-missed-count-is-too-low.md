@@ -38,11 +38,19 @@ whether the count includes it: the relay's store is the same if that message exp
 A cutoff therefore marks nothing in an expired epoch without tombstones (`removal_marks_no_message_that_has_expired_without_a_tombstone`), at the cost that a removed
 member can backdate unmarked messages to it. The wrong count is the expected failure `message_that_has_expired_without_a_tombstone_is_counted_beside_a_late_one`.
 
+That rule missed an epoch in which a late message had expired after the upgrade: it had a tombstone, and so seemed fully listed. The first sweep of an epoch that has a count and no
+tombstone now adds one that stands for the unlisted events. It replicates and reaches devices like any other. Covering every expired epoch would have been simpler, but leaves the late
+messages of removed members unmarked in new networks too. The tests are `tombstones_name_the_deletions_of_an_earlier_release_in_their_epoch` and
+`removal_marks_no_message_without_a_tombstone_after_a_late_one_has_expired`.
+
+Two more ways to correct the count were weighed. Leaving out the messages that relays still store overstates it for each one that was uploaded again. Leaving out those that the device sealed
+after it learned the count would pass the test, but a real device has the later keys by then.
+
 Tests: `tombstones_survive_compactions_and_the_loss_of_every_index`, `late_message_that_expires_after_its_epoch_is_counted`,
 `own_late_message_does_not_reduce_the_missed_count`, `missed_count_survives_the_replacement_of_every_disk`,
 `removal_by_an_admin_with_a_late_message_marks_no_expired_message`, `empty_disk_copies_several_pages_of_tombstones_and_counts_no_message_twice`, and the
 scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_counted` and `relay/new_disks_lose_the_missed_count`.
 
-A cutoff then marks the deleted messages that its author lacks. It sees the same relays if nobody wrote in that epoch and the message is backdated. Two ways to cover them were
-weighed and not built. The holders' horizon is lost with the same indexes. Covering every message that claims to be older than the retention period lets a removed device
+If all three homes lose their disks together, no count or tombstone remains. A cutoff then marks the deleted messages that its author lacks. It sees the same relays if nobody wrote in that epoch and the message is backdated. Two ways to cover them were
+weighed and not built. The holders' horizon is lost with the same disks. Covering every message that claims to be older than the retention period lets a removed device
 post unmarked for good by setting its clock back. The expected failure is `removal_marks_no_message_that_relays_have_deleted_without_a_record`.

@@ -15,4 +15,5 @@ packets is not avoided (K81). None was measured again.
 **Candidate.** Refuse new catch-ups explicitly while accepted ones would be late.
 
 **Tests.** `scenarios/*-storm.toml` and `t11-lossy-live.toml`, which CI does not run, because their results depend on
-the machine. K77 has the expected failure `upload_resumes_after_a_restart_of_the_relays`, and K81 has no test.
+the machine. K77 has the expected failure `upload_resumes_after_a_restart_of_the_relays`, and K81 has `operator/silent_address_family_is_not_avoided`.
+The simulator does not show K76: with commits of 8 s on every relay, neither a grant nor ten messages were late.

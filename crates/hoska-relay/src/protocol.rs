@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Confirmation;
 use crate::fragments::UploadKey;
 use crate::shares::Requester;
-use crate::store::{Bucket, ExpiryFilter, Listing};
+use crate::store::{Bucket, ExpiryFilter, IdPage, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
@@ -238,7 +238,7 @@ impl PullRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PullResponse {
     Buckets { buckets: Vec<(Bucket, Fingerprint)>, next: Option<Bucket> },
-    Ids { ids: Vec<EventId>, next: Option<Listing> },
+    Ids(IdPage),
     Events { envelopes: EnvelopeBatch, searched_count: u32 },
     ExpiredEpochs(Vec<ExpiredEpoch>),
     Tombstones(Vec<Tombstone>),

@@ -38,6 +38,16 @@ pub struct TombstoneRange {
     pub last_epoch: Epoch,
 }
 
+impl Tombstone {
+    /// Stands for the events of `epoch` that a release without tombstones has deleted. An epoch with
+    /// no tombstone at all implies it.
+    pub fn for_unlisted_events(epoch: Epoch) -> Self {
+        let mut id = ShortId([0; size_of::<ShortId>()]);
+        id.0[..size_of::<Epoch>()].copy_from_slice(&epoch.to_be_bytes());
+        Self { epoch, is_chunk: true, id }
+    }
+}
+
 impl TombstoneRange {
     /// Returns the range that spans the ascending `epochs`, unless there are none.
     pub fn from_epochs(epochs: &[ExpiredEpoch]) -> Option<Self> {

@@ -11,7 +11,7 @@ use hoska_group::{
     Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SiblingInbox, SyncProgress,
 };
 use hoska_wire::frame::Refusal;
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{EventId, ShortId, Topic};
 use lru::LruCache;
 
 use super::Environment;
@@ -25,6 +25,8 @@ use crate::replica::{Changes, SyncTime, UploadPosition};
 const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// Each key keeps its view in memory.
 const CACHED_KEY_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
+const MAX_DENIED_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
 /// What an engine keeps between transactions. Everything durable in it is also in the store.
 pub struct Memory {
@@ -79,6 +81,8 @@ pub struct Memory {
     /// on retained batches bounds their number.
     pub blocking_uploads: BTreeMap<UploadPosition, Refusal>,
     pub answer_log: AnswerLog,
+    /// See [`crate::replica::Replica::record_denied_events`].
+    pub denied_ids: LruCache<ShortId, ()>,
     /// Whether the caller is the LAN protocol, from which no import is withheld.
     pub is_serving_peers: bool,
     /// Whether the WAL may still have a secret that the open transaction has overwritten.
@@ -91,6 +95,8 @@ impl Memory {
         let mut groups = LruCache::unbounded();
         // Unlike `LruCache::new`, this allocates no table for groups that the device does not have.
         groups.resize(CACHED_GROUP_COUNT);
+        let mut denied_ids = LruCache::unbounded();
+        denied_ids.resize(MAX_DENIED_COUNT);
         Self {
             environment,
             secrets,
@@ -122,6 +128,7 @@ impl Memory {
             last_upload_number: 0,
             blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
+            denied_ids,
             is_serving_peers: false,
             has_erased_secret: false,
             changes: Changes::default(),

@@ -88,6 +88,12 @@ impl Replica for Engine {
         self.transact(|transaction| transaction.record_tombstones(topic, page, listed_epochs))
     }
 
+    fn record_denied_events(&mut self, ids: &[ShortId]) {
+        for &id in ids {
+            self.memory.denied_ids.put(id, ());
+        }
+    }
+
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
         // Unless the signed directory sets a retention period, `counts` can only be forged.
         let counts = if self.has_retention() { counts } else { &[] };

@@ -211,6 +211,8 @@ impl Replica for MemoryReplica {
         Ok(())
     }
 
+    fn record_denied_events(&mut self, _ids: &[ShortId]) {}
+
     fn record_expired(&mut self, _topic: Topic, _counts: &[(Epoch, u32)]) -> Result<(), Error> {
         Ok(())
     }

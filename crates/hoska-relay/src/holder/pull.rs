@@ -242,9 +242,9 @@ impl Holder {
                 let envelopes = pull.parse_page(&envelopes, searched_count as usize);
                 self.stage_page(&mut pull, envelopes)?;
             }
-            (Some(PullResponse::Ids { ids, next }), Some(listing), _) => {
-                pull.work.listing = next.filter(|next| *next > listing);
-                pull.work.add_missing_ids(&self.writer, pull.topic, listing, ids)?;
+            (Some(PullResponse::Ids(page)), Some(listing), _) => {
+                pull.work.listing = page.next.filter(|next| *next > listing);
+                pull.work.add_missing_ids(&self.writer, pull.topic, listing, page)?;
             }
             (Some(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);

@@ -11,7 +11,7 @@ use hoska_wire::{Epoch, EventId, Fingerprint, Topic};
 
 use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
 use crate::storage::Result;
-use crate::store::{Bucket, ExpiryFilter, Listing, Store, StoreWriter};
+use crate::store::{Bucket, ExpiryFilter, IdPage, Listing, Store, StoreWriter};
 
 /// The next request is for the first field that is not empty.
 #[derive(Default)]
@@ -86,16 +86,22 @@ impl PullWork {
         Ok(())
     }
 
-    /// Queues the events that this relay lacks among `ids`, which is the peer's page of `listing`.
+    /// Queues the events that this relay lacks of the peer's `page` of `listing`, except for old ones
+    /// with a tombstone.
     pub fn add_missing_ids(
         &mut self,
         writer: &StoreWriter,
         topic: Topic,
         listing: Listing,
-        ids: Vec<EventId>,
+        IdPage { mut ids, old_ids, .. }: IdPage,
     ) -> Result<()> {
+        for (bucket, id) in old_ids {
+            if !writer.has_tombstone(&topic, bucket.build_tombstone(id))? {
+                ids.push(id);
+            }
+        }
         // Most of the peer's page is in the same page here, and a scan is faster than lookups.
-        let (known_ids, _) = writer.store().list_page(topic, listing, ExpiryFilter::default())?;
+        let known_ids = writer.store().list_page(topic, listing, ExpiryFilter::default())?.ids;
         let known_ids: HashSet<EventId> = known_ids.into_iter().collect();
         for id in ids {
             if !known_ids.contains(&id) && writer.find_entry(&topic, id)?.is_none() {

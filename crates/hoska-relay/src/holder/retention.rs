@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use hoska_wire::expiry::Tombstone;
 use hoska_wire::placement::{PARTITION_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
@@ -92,7 +91,7 @@ impl Retention {
 }
 
 impl Holder {
-    /// Returns what a pull from `peer` leaves out.
+    /// Returns what a pull from `peer` leaves out among the events with a tombstone.
     ///
     /// Homes delete at different times, and would copy expired events from each other forever. Below
     /// its horizon a home therefore copies only what the other has stored for less than a quarter of
@@ -185,10 +184,8 @@ impl Holder {
                     self.writer.delete_event(cursor, &row)?;
                     // Other relays delete only their copies of what the homes store.
                     if self.topology.is_home(&self.context.id, get_partition(&cursor.topic)) {
-                        let Bucket { class, epoch } = cursor.bucket;
-                        let (is_chunk, id) = (class == Class::Bulk, row.id.to_short());
                         self.writer
-                            .add_tombstone(&cursor.topic, Tombstone { epoch, is_chunk, id })?;
+                            .add_tombstone(&cursor.topic, cursor.bucket.build_tombstone(row.id))?;
                     }
                     // A late message that takes this position may precede its pending offers.
                     if self.writer.find_event(cursor)?.is_some_and(|row| row.stored_at >= cutoff) {

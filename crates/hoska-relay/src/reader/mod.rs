@@ -108,8 +108,7 @@ impl<'a> Reader<'a> {
                 PullResponse::Buckets { buckets: buckets.collect(), next }
             }
             PullRequest::Ids(listing, filter) => {
-                let (ids, next) = self.store.list_page(self.topic, listing, filter)?;
-                PullResponse::Ids { ids, next }
+                PullResponse::Ids(self.store.list_page(self.topic, listing, filter)?)
             }
             PullRequest::ExpiredEpochs(first) => {
                 PullResponse::ExpiredEpochs(self.store.list_expired(&self.topic, first)?)

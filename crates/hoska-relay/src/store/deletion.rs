@@ -82,6 +82,7 @@ impl StoreWriter {
 
     /// Moves the horizon past `epoch` and records its number of messages, before they are deleted.
     pub fn mark_expired(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
+        self.open_tombstone_list(topic, epoch)?;
         let mut message_count = 0;
         for class in [Class::Urgent, Class::Message] {
             let key = schema::encode_digest_key(topic, Bucket { class, epoch });

@@ -41,6 +41,10 @@ impl Bucket {
     pub fn from_envelope(envelope: &Envelope) -> Self {
         Self { class: envelope.header().class, epoch: envelope.header().epoch }
     }
+
+    pub fn build_tombstone(self, id: EventId) -> Tombstone {
+        Tombstone { epoch: self.epoch, is_chunk: self.class == Class::Bulk, id: id.to_short() }
+    }
 }
 
 /// The seconds for which relays have run on a store. Unlike the wall clock, it is never ahead.

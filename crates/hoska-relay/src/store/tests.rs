@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use hoska_wire::expiry::Tombstone;
 use hoska_wire::{Class, Envelope, Header, Seal};
 
 use super::*;
@@ -225,4 +226,18 @@ fn position_of_the_scrub_survives_a_clean_stop() {
     let expected = writer.store().scrub_events().unwrap().next_cursor;
     writer.close().unwrap();
     assert_eq!(open_writer(root.path()).store().scrub_events().unwrap().next_cursor, expected);
+}
+
+#[test]
+fn tombstones_name_the_deletions_of_an_earlier_release_in_their_epoch() {
+    let mut writer = StoreWriter::open(Store::new(Arc::new(MemoryStorage::default()))).unwrap();
+    writer.put_row(schema::encode_expired_key(&TOPIC, 1), &5_u32);
+    for epoch in [1, 2, 2] {
+        writer.stage_event(&create_event(epoch - 1)).unwrap();
+        writer.mark_expired(&TOPIC, epoch).unwrap();
+        writer.commit().unwrap();
+    }
+    let has_marker =
+        |epoch| writer.has_tombstone(&TOPIC, Tombstone::for_unlisted_events(epoch)).unwrap();
+    assert_eq!([1, 2].map(has_marker), [true, false]);
 }

@@ -54,6 +54,23 @@ impl Store {
 }
 
 impl StoreWriter {
+    pub fn has_tombstone(&self, topic: &Topic, tombstone: Tombstone) -> Result<bool> {
+        self.get_row(&schema::encode_tombstone_key(topic, tombstone))
+    }
+
+    /// Call it before a sweep counts `epoch`. A count without a summary is from an earlier release,
+    /// whose deletions the new tombstones must not seem to cover.
+    pub(super) fn open_tombstone_list(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
+        let key = schema::encode_summary_key(topic, Some(epoch));
+        if self.find_row::<TombstoneSummary>(&key)?.is_none() {
+            self.put_row(key, &TombstoneSummary::default());
+            if self.find_row::<u32>(&schema::encode_expired_key(topic, epoch))?.is_some() {
+                self.add_tombstone(topic, Tombstone::for_unlisted_events(epoch))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Stages `tombstone` unless it is known: an event can be uploaded again and expire twice.
     pub fn add_tombstone(&mut self, topic: &Topic, tombstone: Tombstone) -> Result<()> {
         if self.index_tombstone(topic, tombstone)? {

@@ -152,6 +152,24 @@ fn late_message_of_an_expired_epoch_is_replicated_and_kept_for_the_period() {
 }
 
 #[test]
+fn home_that_was_down_for_most_of_the_period_copies_a_late_message() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let late = [group.create_message()];
+    save_epoch(&mut cluster, &mut group);
+    advance_days(&mut cluster, 31);
+    cluster.kill_relay(2);
+    cluster.save_events(0, &late);
+    advance_days(&mut cluster, 20);
+    cluster.restart_relay(2);
+    cluster.run_seconds(3);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &late);
+    advance_days(&mut cluster, 32);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
 fn homes_do_not_copy_expired_events_back_from_one_that_deletes_later() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);

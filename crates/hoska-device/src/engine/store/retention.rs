@@ -24,7 +24,7 @@ const SHORT_ID_LENGTH: usize = size_of::<hoska_wire::ShortId>();
 /// For each known epoch of the topic `?1`, how many expired messages of the classes `?2` and `?3` are
 /// missing. The difference of the counts is a lower bound, which needs no tombstones.
 const MISSED_COUNTS: &str = formatcp!(
-    "SELECT topic, epoch, iif(stored_count = 0, message_count, max(message_count - stored_count, (
+    "SELECT topic, epoch, message_count, iif(stored_count = 0, message_count, max(message_count - stored_count, (
          SELECT count(*) FROM tombstones
          WHERE topic = ?1 AND is_chunk = 0 AND epoch = counts.epoch AND NOT {IS_OBTAINED}
      ))) AS missed_count FROM (
@@ -91,11 +91,27 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns true if relays have deleted any of `chunk_ids`.
-    pub fn has_expired_chunk(&self, topic: Topic, chunk_ids: &[EventId]) -> Result<bool, Error> {
+    /// Returns true if relays have deleted any of `chunk_ids`. A tombstone does not show that, because
+    /// a member may have uploaded the chunk again, so a holder must also have denied having it.
+    pub fn has_expired_chunk(
+        &mut self,
+        topic: Topic,
+        chunk_ids: &[EventId],
+    ) -> Result<bool, Error> {
         let query = "SELECT 1 FROM tombstones WHERE topic = ? AND is_chunk = 1 AND short_id = ?";
-        for id in chunk_ids {
+        let mut key_prefixes = BTreeSet::new();
+        for id in chunk_ids.iter().filter(|id| self.memory.denied_ids.contains(&id.to_short())) {
             if self.gate.has_row(query, (topic.0, id.to_short().0))? {
+                return Ok(true);
+            }
+            key_prefixes.insert(id.key_prefix());
+        }
+        let group = self.get_joined_group(topic)?;
+        for key_id in group.list_keys() {
+            if key_prefixes.contains(&key_id.key_prefix())
+                && let Some(epoch) = group.get_epoch(key_id)
+                && self.has_unlisted_deletions(topic, epoch)?
+            {
                 return Ok(true);
             }
         }
@@ -130,13 +146,30 @@ impl Transaction<'_> {
     /// releases did not keep, a late message of the device can hide one.
     pub fn find_last_missed_epoch(&self, topic: Topic) -> Result<Option<Epoch>, Error> {
         let query = formatcp!(
-            "SELECT epoch FROM ({MISSED_COUNTS}) AS missed WHERE missed_count > 0 OR (
-                 EXISTS (SELECT 1 FROM expired_epochs WHERE topic = ?1 AND epoch = missed.epoch AND message_count > 0)
-                 AND NOT EXISTS (SELECT 1 FROM listed_epochs WHERE topic = ?1 AND epoch = missed.epoch)
-             ) ORDER BY epoch DESC"
+            "SELECT epoch, missed_count, message_count FROM ({MISSED_COUNTS}) ORDER BY epoch DESC"
         );
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
-        Ok(self.gate.query_optional(query, parameters, |row| row.get(0))?)
+        let rows: Vec<(Epoch, u64, u64)> =
+            self.gate.query_all(query, parameters, |row| row.try_into())?;
+        for (epoch, missed_count, message_count) in rows {
+            if missed_count > 0
+                || (message_count > 0 && self.has_unlisted_deletions(topic, epoch)?)
+            {
+                return Ok(Some(epoch));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns true if `epoch` has expired, and its tombstones may not name all deleted events.
+    fn has_unlisted_deletions(&self, topic: Topic, epoch: Epoch) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM expired_epochs WHERE topic = ?1 AND epoch = ?2 AND (
+                         NOT EXISTS (SELECT 1 FROM listed_epochs WHERE topic = ?1 AND epoch = ?2)
+                         OR EXISTS (SELECT 1 FROM tombstones WHERE topic = ?1 AND is_chunk = 1 AND short_id = ?3)
+                     )";
+        Ok(self
+            .gate
+            .has_row(query, (topic.0, epoch, Tombstone::for_unlisted_events(epoch).id.0))?)
     }
 
     /// Records the epochs of the imported `envelopes` for [`Self::has_unexpired_import`].

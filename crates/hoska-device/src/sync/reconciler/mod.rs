@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Directory, Epoch, EventId, Topic, WrapHint};
+use hoska_wire::{Class, Directory, Epoch, EventId, ShortId, Topic, WrapHint};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -110,6 +110,8 @@ pub(super) struct Reconciler {
     table: WorkTable<Task>,
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
+    /// For [`Replica::record_denied_events`].
+    denied_ids: Vec<ShortId>,
     thread_tops: Vec<ThreadTop>,
     /// Comparisons and lists of one class each, which need the replica.
     deferred: Vec<(Task, Path, Response)>,
@@ -145,6 +147,7 @@ impl Reconciler {
             table: WorkTable::new(Limits { max_request_count, ..Limits::DOWNLINK }),
             duplicate_budgets: Default::default(),
             page_samples: Vec::new(),
+            denied_ids: Vec::new(),
             thread_tops: Vec::new(),
             deferred: Vec::new(),
             idle_rounds: Vec::new(),
@@ -384,6 +387,7 @@ impl Reconciler {
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
         self.run_backstop(now);
         self.process_deferred(replica, now)?;
+        replica.record_denied_events(&std::mem::take(&mut self.denied_ids));
         self.continue_threads(replica)?;
         self.needs_advance = false;
         let is_responsive =

@@ -84,6 +84,9 @@ impl Reconciler {
                     self.reports.push(Report::Recovered(path.connection));
                 }
                 self.record_thread(&task, fetch, &envelopes);
+                if response.is_complete && response.horizon > 0 {
+                    self.denied_ids.extend(&missing_ids);
+                }
                 // A negative answer completes nothing: the next path is asked.
                 let mut missing = fetch.select_ids(missing_ids);
                 missing.tried_paths.push(path);

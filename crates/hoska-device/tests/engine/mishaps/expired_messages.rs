@@ -1,9 +1,9 @@
 //! Devices that lack what relays have deleted after their retention period.
 
 use hoska_device::replica::Replica;
-use hoska_wire::expiry::Tombstone;
+use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Class, Directory, Envelope, Network};
+use hoska_wire::{Class, Digest, Directory, Envelope, Network};
 
 use super::*;
 use crate::support::build_network;
@@ -83,6 +83,20 @@ fn removal_marks_no_message_that_has_expired_without_a_tombstone() {
     assert_eq!(carol.get_late_texts(group), NO_TEXTS);
 }
 
+#[test]
+fn removal_marks_no_message_without_a_tombstone_after_a_late_one_has_expired() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut carol]) = hide_expired_message(relay);
+    let late = relay.envelopes.iter().find(|it| it.header().class == Class::Message).unwrap();
+    let (epoch, digest) = (late.header().epoch, [late.id()].into_iter().sum::<Digest>());
+    expire_events(relay, group, Class::Message, &mut alice);
+    let listed = ExpiredEpoch { epoch, message_count: 1, tombstones: digest.to_fingerprint() };
+    alice.record_tombstones(group, &[Tombstone::for_unlisted_events(epoch)], &[listed]).unwrap();
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+}
+
 /// Expected failure: the known issue N15.
 #[test]
 #[should_panic(expected = "missed_count is too low")]
@@ -93,6 +107,15 @@ fn message_that_has_expired_without_a_tombstone_is_counted_beside_a_late_one() {
 
 #[test]
 fn expired_file_is_an_error_until_its_chunks_arrive() {
+    check_expired_file(true);
+}
+
+#[test]
+fn file_that_has_expired_without_tombstones_is_an_error_until_its_chunks_arrive() {
+    check_expired_file(false);
+}
+
+fn check_expired_file(has_tombstones: bool) {
     let relay = &mut Relay::default();
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);
@@ -102,9 +125,19 @@ fn expired_file_is_an_error_until_its_chunks_arrive() {
     alice.send_file(group, build_message("caption"), file).unwrap();
     relay.envelopes = alice.export();
     set_retention(&mut bob, &[Some(1)]);
-    expire_events(relay, group, Class::Bulk, &mut bob);
+    let is_chunk = |envelope: &Envelope| envelope.header().class == Class::Bulk;
+    let chunk = relay.envelopes.iter().find(|it| is_chunk(it)).unwrap().clone();
+    if has_tombstones {
+        expire_events(relay, group, Class::Bulk, &mut bob);
+    } else {
+        relay.envelopes.retain(|it| !is_chunk(it));
+        bob.record_expired(group, &[(chunk.header().epoch, 1)]).unwrap();
+    }
     bob.deliver(relay.envelopes.clone());
     let id = bob.get_messages(group)[0].event_id;
+    // A member may have uploaded the chunks again.
+    assert!(matches!(bob.read_attachment(group, id), Ok(AttachmentContent::Partial { .. })));
+    bob.record_denied_events(&[chunk.id().to_short()]);
     let error = bob.read_attachment(group, id).unwrap_err();
     assert!(error.to_string().contains("retention period"), "{error}");
     assert!(bob.get_request_delay().is_some());
