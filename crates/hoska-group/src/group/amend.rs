@@ -190,9 +190,16 @@ impl Group {
             .list_decisions(user, progress, distrusted, &frontier)
     }
 
-    /// Authors the results of [`Self::list_decisions`], each with its user's last messages. If that
-    /// readmits users, it entitles them to the keys that they have missed, and rotates. Cutoffs that
-    /// do not fit stay due.
+    /// Lists the users besides its target whose messages the cutoff of `decision` divides, because their
+    /// grants depend on that target. `distrusted` is as in [`Self::list_decisions`].
+    pub fn list_dependent_users(&self, decision: &Decision, distrusted: &[EventId]) -> Vec<UserId> {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+            .list_dependent_users(decision, distrusted)
+    }
+
+    /// Authors the results of [`Self::list_decisions`], each with the last messages of its user and of
+    /// the dependent users. If that readmits users, it entitles them to the keys that they have missed,
+    /// and rotates. Cutoffs that do not fit stay due.
     pub fn decide(
         &self,
         local: LocalDevice,

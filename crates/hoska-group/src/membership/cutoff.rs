@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::ledger::ChangeIndex;
-use super::objection::{Exclusion, Leniency};
+use super::ledger::{ChangeIndex, RemovalRecord};
+use super::objection::{Exclusion, Leniency, Origin};
 use crate::amendment::ExclusionId;
 use crate::identity::{Author, DeviceId, LastSeen, UserId};
 
@@ -96,13 +96,15 @@ impl Evaluation<'_> {
         causes
     }
 
-    /// A removal counts if it ends a grant that is not void, and no such grant follows it. So a
-    /// user whose grants are all void gains nothing by leaving. If concurrent branches end each
-    /// other's regrants, a grant follows every removal, and the last removals count instead.
+    /// A removal counts if it ends a grant that is not void, and no such grant follows it. If concurrent
+    /// branches end each other's regrants, a grant follows every removal, and the last removals count.
     fn list_removal_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
         let (ledger, user) = (self.ledger, author.user);
         let grants = self.iter_grants(user).map(|grant| grant.change);
         let grants: Vec<_> = grants.filter(|&grant| !self.is_void(grant)).collect();
+        if grants.is_empty() {
+            return self.list_void_grant_cutoffs(author);
+        }
         let removals = grants.iter().flat_map(|&grant| self.iter_ending_removals(user, grant));
         let removals = BTreeMap::from_iter(removals.map(|removal| (removal.change, removal)));
         let is_followed = |removal: ChangeIndex, changes: &[ChangeIndex]| {
@@ -113,15 +115,49 @@ impl Evaluation<'_> {
         let superseding = if are_all_followed { &indices } else { &grants };
         let causes: Vec<_> = (removals.into_values())
             .filter(|removal| !is_followed(removal.change, superseding))
-            .map(|removal| match &removal.last_seen {
-                None => self.list_decided_cutoffs(&ledger.describe_removal(user, removal), author),
-                Some(last_seen) if ledger.changes[removal.change].author.user == user => {
-                    let last_seen = select_device(last_seen.iter(), author.device);
-                    vec![Cutoff { last_seen, ..Cutoff::default() }]
-                }
-                Some(last_seen) => vec![self.build_cutoff(removal.change, last_seen, author)],
-            })
+            .map(|removal| self.list_cutoffs_of_removal(removal, author))
             .collect();
+        if causes.is_empty() { vec![vec![Cutoff::default()]] } else { causes }
+    }
+
+    fn list_cutoffs_of_removal(&mut self, removal: &RemovalRecord, author: Author) -> Vec<Cutoff> {
+        let (ledger, user) = (self.ledger, author.user);
+        match &removal.last_seen {
+            None => self.list_decided_cutoffs(&ledger.describe_removal(user, removal), author),
+            Some(last_seen) if ledger.changes[removal.change].author.user == user => {
+                let last_seen = select_device(last_seen.iter(), author.device);
+                vec![Cutoff { last_seen, ..Cutoff::default() }]
+            }
+            Some(last_seen) => vec![self.build_cutoff(removal.change, last_seen, author)],
+        }
+    }
+
+    /// A user whose grants are all void may have joined before the exclusions that void them. Their
+    /// cutoffs therefore divide its messages too, and its own removals can mark further ones.
+    fn list_void_grant_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
+        let (ledger, user) = (self.ledger, author.user);
+        let (mut objections, mut removals) = (BTreeMap::new(), BTreeMap::new());
+        for grant in self.iter_grants(user) {
+            removals
+                .extend(self.iter_ending_removals(user, grant.change).map(|it| (it.change, it)));
+            for change in ledger.iter_authority_chain(grant.change) {
+                let sustained = self.list_sustained_objections(change).into_iter();
+                objections.extend(sustained.map(|it| ((it.user, it.id), it)));
+            }
+        }
+        let mut causes = Vec::new();
+        for objection in objections.values() {
+            if matches!(objection.origin, Origin::Event { is_demotion: true, .. })
+                || !self.is_open(objection)
+            {
+                return vec![vec![Cutoff::default()]];
+            }
+            let mut cutoffs = self.list_decided_cutoffs(objection, author);
+            // Otherwise an accomplice with a backdated grant could post unmarked in those epochs.
+            cutoffs.iter_mut().for_each(|cutoff| cutoff.exempt_below_epoch = 0);
+            causes.push(cutoffs);
+        }
+        causes.extend(removals.values().map(|it| self.list_cutoffs_of_removal(it, author)));
         if causes.is_empty() { vec![vec![Cutoff::default()]] } else { causes }
     }
 

@@ -39,8 +39,8 @@ pub struct Decision {
     pub(crate) has_senior_grant: bool,
     /// The provisional cutoffs outside the frontier that it replaces, and must therefore follow.
     replaced_cutoffs: Vec<EventId>,
-    /// The user's exclusions outside the frontier that await a ratification too. This one is final for
-    /// its own exclusions, so it must not omit a change because of those.
+    /// The user's exclusions outside the frontier that await a ratification too, and those of admins whom
+    /// this one cannot revive. It is final for its own exclusions, so it must not omit a change for those.
     deferred: Vec<ExclusionId>,
 }
 
@@ -123,6 +123,9 @@ impl<'a> Evaluation<'a> {
                 } else {
                     decision.has_senior_grant = !senior_grants.is_empty();
                 }
+            }
+            if decision.has_senior_grant {
+                self.defer_exclusions_of_void_admins(&mut decision, distrusted);
             }
             if !decision.ratified.is_empty() || !decision.cut_off.is_empty() {
                 decisions.push(decision);
@@ -275,12 +278,34 @@ impl<'a> Evaluation<'a> {
                 };
                 self.is_ratified(objection)
                     || self.iter_cutoffs(objection).any(is_unseen)
-                    || self
-                        .list_open_exclusions(objection.user)
-                        .iter()
-                        .all(|it| it.id != objection.id)
+                    || !self.is_open(objection)
             })
         })
+    }
+
+    pub(super) fn is_open(&mut self, exclusion: &Exclusion) -> bool {
+        self.list_open_exclusions(exclusion.user).iter().any(|open| open.id == exclusion.id)
+    }
+
+    /// Lists the other users with a grant that an exclusion of the cutoff of `decision` voids, unless
+    /// that grant or one of its authorities is in `distrusted`.
+    pub(crate) fn list_dependent_users(
+        &mut self,
+        decision: &Decision,
+        distrusted: &[EventId],
+    ) -> Vec<UserId> {
+        let ledger = self.ledger;
+        let is_dependent = |&user: &UserId| {
+            self.iter_grants(user).any(|grant| {
+                let iter_changes = || ledger.iter_authority_chain(grant.change);
+                iter_changes().all(|change| !distrusted.contains(&ledger.changes[change].id))
+                    && iter_changes()
+                        .flat_map(|change| self.list_sustained_objections(change))
+                        .any(|objection| decision.cut_off.contains(&objection.id))
+            })
+        };
+        let users = ledger.users.keys().copied().filter(|&user| user != decision.user);
+        users.filter(is_dependent).collect()
     }
 
     /// Returns true if `exclusion` has a final cutoff that is not void.
@@ -299,6 +324,28 @@ impl<'a> Evaluation<'a> {
         let mut changes = self.list_suspended(decision.user, &mut lenient);
         changes.retain(|&change| !self.ledger.can_ratify(authority, change));
         changes
+    }
+
+    /// An admin whose grant `decision` accepts but cannot revive never gets a ratification of its own.
+    /// So `decision` also ignores that admin's exclusions, and grants the users whom it has added.
+    fn defer_exclusions_of_void_admins(&mut self, decision: &mut Decision, distrusted: &[EventId]) {
+        loop {
+            let previous_count = decision.deferred.len();
+            let mut lenient = self.relax(std::slice::from_ref(decision), distrusted);
+            for &user in self.ledger.users.keys() {
+                for exclusion in lenient.list_open_exclusions(user) {
+                    if lenient.awaits_ratification(&exclusion)
+                        && !self.awaits_ratification(&exclusion)
+                        && !decision.deferred.contains(&exclusion.id)
+                    {
+                        decision.deferred.push(exclusion.id);
+                    }
+                }
+            }
+            if decision.deferred.len() == previous_count {
+                return;
+            }
+        }
     }
 
     /// Lists the standing admin grants by excluded devices of `user` that `authority` is too junior

@@ -69,7 +69,9 @@ impl History {
         if view.roster.contains(&author) {
             return Vec::new();
         }
-        let [decided_void_events, void_events] = self.list_decided_void_events(events, &view);
+        let objections = self.list_decided_objections(events, &view);
+        let [decided_void_events, void_events] =
+            objections.each_ref().map(|by_event| EventSet::from_iter(by_event.keys().copied()));
         let is_member = |void_events: &EventSet| {
             view.iter_grants(user)
                 .any(|(id, grant)| grant.removals.is_empty() && !void_events.contains(&id))
@@ -77,7 +79,7 @@ impl History {
         if is_member(&void_events) && !is_member(&decided_void_events) {
             return vec![None];
         }
-        let list_open_cutoffs = |exclusion, carriers: &[Id]| {
+        let list_open_cutoffs = |user, exclusion, carriers: &[Id]| {
             let mut items = self.list_items(user, exclusion, carriers, events);
             if items.iter().any(|item| item.is_final && !item.is_void(&void_events)) {
                 items.retain(|item| item.is_final);
@@ -94,7 +96,7 @@ impl History {
             for entry in log.list_exclusions(device, &|_| true) {
                 let carriers = self.list_carriers(entry, events);
                 match self.is_entry_open(user, &carriers, grants.iter().map(|(id, _)| *id)) {
-                    true => cutoffs.extend(list_open_cutoffs(entry, &carriers)),
+                    true => cutoffs.extend(list_open_cutoffs(user, entry, &carriers)),
                     false => cutoffs.push(None),
                 }
             }
@@ -103,7 +105,6 @@ impl History {
         if grants.iter().any(|(_, grant)| grant.removals.is_empty()) {
             return omit_abandoned(cutoffs, &void_events);
         }
-        cutoffs.extend(grants.is_empty().then_some(None));
         let removals = EventSet::from_iter(grants.iter().flat_map(|(_, it)| it.removals.clone()));
         let select_last = |successors: &EventSet| {
             let is_last =
@@ -114,9 +115,25 @@ impl History {
         if last_removals.is_empty() {
             last_removals = select_last(&removals);
         }
+        for (id, grant) in view.iter_grants(user).filter(|_| grants.is_empty()) {
+            last_removals.extend(&grant.removals);
+            let chain = std::iter::successors(Some(id), |&id| self.get_control(id).get_authority());
+            for id in chain {
+                let target = self.get_control(id).author.user;
+                for objection in objections[1].get(&id).into_iter().flatten() {
+                    let Objection { exclusion, carriers, generation, .. } = objection;
+                    let is_demotion =
+                        generation.is_none() && self.get_control(*exclusion).demotes(target);
+                    match !is_demotion && self.is_open(target, objection, (&view, &void_events)) {
+                        true => cutoffs.extend(list_open_cutoffs(target, *exclusion, carriers)),
+                        false => cutoffs.push(None),
+                    }
+                }
+            }
+        }
         for removal in last_removals {
             match self.get_control(removal).find_last_seen(user) {
-                None => cutoffs.extend(list_open_cutoffs(removal, &[removal])),
+                None => cutoffs.extend(list_open_cutoffs(user, removal, &[removal])),
                 Some(last_seen) => cutoffs.push(Some(Item {
                     event: None,
                     last_seen,
@@ -132,7 +149,11 @@ impl History {
     /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
     /// can revive an admin, whose own exclusion is then undecided too. Both lists count unanimous
     /// ratifications, and the second also each `RatifyMessages`.
-    fn list_decided_void_events(&self, events: &EventSet, view: &View) -> [EventSet; 2] {
+    fn list_decided_objections(
+        &self,
+        events: &EventSet,
+        view: &View,
+    ) -> [BTreeMap<Id, Vec<Objection>>; 2] {
         let mut void_events = view.void_events.clone();
         loop {
             let is_undecided = |user, objection: &_| {
@@ -142,9 +163,7 @@ impl History {
                 self.list_sustained_objections(events, view, Counted::Standing, is_undecided);
             if remaining.len() == void_events.len() {
                 return [Counted::Unanimous, Counted::Junior].map(|counted| {
-                    let remaining =
-                        self.list_sustained_objections(events, view, counted, is_undecided);
-                    remaining.into_keys().collect()
+                    self.list_sustained_objections(events, view, counted, is_undecided)
                 });
             }
             void_events = remaining.into_keys().collect();
@@ -160,17 +179,8 @@ impl History {
         events: &EventSet,
         (view, void_events): (&View, &EventSet),
     ) -> bool {
-        let Objection { exclusion, carriers, generation, .. } = objection;
+        let Objection { exclusion, carriers, .. } = objection;
         let grants = || view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
-        let is_open = match generation {
-            Some(_) => self.is_entry_open(user, carriers, grants().map(|(id, _)| id)),
-            // The change that objects to a succession is no exclusion of its author.
-            None => {
-                let control = self.get_control(*exclusion);
-                control.demotes(user)
-                    || control.removes(user) && control.find_last_seen(user).is_none()
-            }
-        };
         let is_ratified = self.iter_amendments(events).any(|(_, item)| {
             matches!(item, Amendment::Ratify { user: target, exclusions, .. }
                 if *target == user && exclusions.contains(exclusion))
@@ -181,11 +191,30 @@ impl History {
             control.is_succession()
                 && control.get_authority().is_some_and(|id| !void_events.contains(&id))
         });
-        is_open
+        self.is_open(user, objection, (view, void_events))
             && !is_ratified
             && (grants().any(|(_, grant)| grant.role == Role::Admin)
                 || has_succeeded && items.is_empty())
             && items.iter().all(|item| item.is_final)
+    }
+
+    fn is_open(
+        &self,
+        user: Id,
+        objection: &Objection,
+        (view, void_events): (&View, &EventSet),
+    ) -> bool {
+        let Objection { exclusion, carriers, generation, .. } = objection;
+        let grants = view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
+        match generation {
+            Some(_) => self.is_entry_open(user, carriers, grants.map(|(id, _)| id)),
+            // The change that objects to a succession is no exclusion of its author.
+            None => {
+                let control = self.get_control(*exclusion);
+                control.demotes(user)
+                    || control.removes(user) && control.find_last_seen(user).is_none()
+            }
+        }
     }
 
     /// A log entry is open if each of its carriers follows an earlier log of `user`, or if one of

@@ -1,7 +1,7 @@
 //! A device that a reset revives has missed every key since its exclusion, so its view can have members
 //! who were removed since. It stays pending until another device of the group has admitted it again.
 
-use hoska_group::{Author, Group, UserLog};
+use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
 use hoska_wire::{Topic, codec};
 
 use crate::Error;
@@ -54,6 +54,48 @@ impl Transaction<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns true if `own` was in `group`, has opened every key since its exclusion, and finds no other
+    /// member who could admit it.
+    pub(super) fn can_readmit_itself(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        let generation = self.get_signer()?.contact.log.generation();
+        Ok(matches!(&group.get_current_view().members[..], [member]
+                if member.user == own.user && member.log.generation() < generation)
+            && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device)
+            && !self.gate.has_roots(group.id(), Facet::CONTROL_KEY..=Facet::CONTROL_KEY)?)
+    }
+
+    /// If a reset has excluded this device, sends the control keys of the heads of `group` to the former
+    /// devices of the group that the reset keeps. No other device may be able to open their exclusion.
+    pub(super) fn share_keys_with_revived_siblings(&mut self, group: &Group) -> Result<(), Error> {
+        let signer = self.get_signer()?;
+        let log = &signer.contact.log;
+        let member = group.get_current_view().find_member(log.user_id());
+        if !self.memory.is_revoked()
+            || member.is_none_or(|member| member.log.generation() >= log.generation())
+        {
+            return Ok(());
+        }
+        let views = self.list_head_key_views(group)?;
+        let devices = group.list_linked_devices(log.user_id()).into_iter();
+        for device in devices.filter(|device| log.is_live(device.id)) {
+            let (sibling, mut keys) =
+                (Author { user: log.user_id(), device: device.id }, Vec::new());
+            for key in views.iter().filter(|key| key.view.find_index(sibling).is_none()) {
+                let insert = "INSERT OR IGNORE INTO notified_devices VALUES (?, ?)";
+                if let Some(control_key) = group.get_control_key(key.id)
+                    && self.gate.execute(insert, (device.id.0, key.id.0))? > 0
+                {
+                    keys.push((key.id, SharedKey::Control(control_key.clone())));
+                }
+            }
+            for keys in keys.chunks(MAX_SHARED_KEYS) {
+                let notice = Notice::KeyShare { group: group.id(), keys: keys.to_vec() };
+                self.send_notice(&device.keys, &notice)?;
+            }
+        }
+        Ok(())
     }
 
     /// Evaluates the standing in `topic` again after a key that [`Self::has_stale_view`] may count.

@@ -112,7 +112,7 @@ impl Transaction<'_> {
         }
         let stored = self.find_standing(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
-        let is_live = group.is_live(author)
+        let is_live = (group.is_live(author) || self.can_readmit_itself(group, author)?)
             && self.get_signer()?.contact.log.is_live(author.device)
             && !self.has_stale_view(group, author)?;
         let last_epoch = (!is_live).then(|| {
@@ -147,6 +147,7 @@ impl Transaction<'_> {
                 self.delegate_log_delivery(topic)?;
                 self.notify_after_exclusion(group)?;
             }
+            self.share_keys_with_revived_siblings(group)?;
         }
         // A revived device can have drafts, which wait for its admission.
         if let Some(cause) = self.find_send_refusal(topic)?

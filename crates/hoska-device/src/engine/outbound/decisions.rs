@@ -1,10 +1,13 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use hoska_group::{Decision, DecisionOptions, Group, LastSeen, SyncProgress, UserId};
+use hoska_group::{Decision, DecisionOptions, Group, LastSeen, MAX_MEMBERS, SyncProgress, UserId};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
 use crate::engine::transaction::{Facet, Transaction};
+
+/// A cutoff with this many entries lists no further user, because its target can add any number.
+const MAX_LAST_SEEN_COUNT: usize = 2048;
 
 /// Returns true if a synced device of `user` has anything to author in a review of `group`.
 pub(super) fn has_pending_decision(group: &Group, user: UserId) -> bool {
@@ -107,15 +110,22 @@ impl Transaction<'_> {
         progress: SyncProgress,
     ) -> Result<(), Error> {
         let (mut decisions, mut exclusion_times) = (Vec::new(), Vec::new());
+        let distrusted = self.list_rejected_changes(topic)?;
         for decision in due {
             if progress == SyncProgress::FilesOnly {
                 exclusion_times
                     .push((decision.user, self.get_exclusion_time(topic, decision.user)?));
             }
-            decisions.push((decision.clone(), self.list_covered_messages(topic, decision.user)?));
+            let mut last_seen = self.list_covered_messages(topic, decision.user)?;
+            let users = self.get_joined_group(topic)?.list_dependent_users(decision, &distrusted);
+            for user in users.into_iter().take(MAX_MEMBERS) {
+                if last_seen.len() < MAX_LAST_SEEN_COUNT {
+                    last_seen.extend(self.list_covered_messages(topic, user)?);
+                }
+            }
+            decisions.push((decision.clone(), last_seen));
         }
-        let (distrusted, unreadable_keys) =
-            (self.list_rejected_changes(topic)?, self.list_unreadable_keys(topic)?);
+        let unreadable_keys = self.list_unreadable_keys(topic)?;
         let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
         let logs = self.list_revoking_logs(users.into_iter())?;
         let options = DecisionOptions {

@@ -102,7 +102,13 @@ impl Engine {
     ) -> Result<(), Error> {
         // The contacts' revocations bind this device even if the grant is refused.
         self.transact(|transaction| {
-            admission.iter_logs().try_for_each(|log| transaction.record_revocations(log))
+            admission.iter_logs().try_for_each(|log| {
+                transaction.record_revocations(log)?;
+                match log.has_exclusions() && log.user_id() == transaction.get_user_id()? {
+                    true => transaction.merge_own_log(log),
+                    false => Ok(()),
+                }
+            })
         })?;
         self.transact(|transaction| {
             transaction.admit_members(group_id, admission, role.into(), timing)

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::SyncProgress;
+use hoska_group::{Group, KeyView, SyncProgress};
 use hoska_wire::Topic;
 
 use crate::Error;
@@ -34,12 +34,7 @@ impl Transaction<'_> {
         self.gate.execute("DELETE FROM unsynced_leaves WHERE topic = ?", [topic.0])?;
         self.memory.changes.has_new_interests = true;
         let group = self.get_joined_group(topic)?;
-        let mut key_ids = BTreeSet::new();
-        for id in group.list_heads() {
-            let head = self.find_envelope(id)?;
-            key_ids.insert(head.and_then(|head| head.header().key_id()).unwrap_or(id));
-        }
-        let views = Vec::from_iter(key_ids.into_iter().filter_map(|id| group.get_key_view(id)));
+        let views = self.list_head_key_views(&group)?;
         for entry in group.get_current_view().iter_roster() {
             let missing = views.iter().filter(|key| key.view.find_index(entry.author).is_none());
             let key_ids = Vec::from_iter(missing.map(|key| key.id));
@@ -48,5 +43,15 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Lists the keys that open the heads of `group`, and so all its control events.
+    pub fn list_head_key_views(&mut self, group: &Group) -> Result<Vec<KeyView>, Error> {
+        let mut key_ids = BTreeSet::new();
+        for id in group.list_heads() {
+            let head = self.find_envelope(id)?;
+            key_ids.insert(head.and_then(|head| head.header().key_id()).unwrap_or(id));
+        }
+        Ok(key_ids.into_iter().filter_map(|id| group.get_key_view(id)).collect())
     }
 }

@@ -39,25 +39,6 @@ fn reset_undoes_the_handover_of_a_stolen_device() {
 }
 
 #[test]
-#[should_panic(expected = "K26")]
-fn exported_removal_of_an_admin_marks_no_saved_message_of_its_joiner() {
-    let relay = &mut Relay::default();
-    let [mut alice, mut admin, mut bob, mut carol] =
-        ["alice", "admin", "bob", "carol"].map(Peer::create_user);
-    let group = create_group(relay, &mut alice, &mut [&mut bob]);
-    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
-    add_member(relay, group, &mut admin, &mut carol, Role::Member);
-    save_text(relay, group, &mut carol, "saved");
-    alice.remove(group, &mut admin);
-    upload_export(relay, &mut alice);
-    relay.connect(&mut [&mut bob]);
-    let provisional_marks = bob.get_late_texts(group);
-    relay.connect(&mut [&mut alice, &mut bob]);
-    assert_eq!(bob.get_late_texts(group), NO_TEXTS);
-    assert_eq!(provisional_marks, NO_TEXTS, "K26");
-}
-
-#[test]
 #[should_panic(expected = "K27")]
 fn recovered_device_reads_its_history_without_another_member() {
     let relay = &mut Relay::default();
@@ -246,27 +227,4 @@ fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
     rebuilt.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(carol.get_texts(group), ["expired"]);
     assert_eq!(carol.get_late_texts(group), NO_TEXTS, "N15");
-}
-
-#[test]
-#[should_panic(expected = "void promotion")]
-fn stale_removal_and_resignation_mark_no_saved_message_of_a_joiner() {
-    let relay = &mut Relay::default();
-    let [mut phone, mut senior, mut junior, mut other, mut joiner] =
-        ["alice", "senior", "junior", "other", "joiner"].map(Peer::create_user);
-    let group = create_group(relay, &mut phone, &mut [&mut senior, &mut junior, &mut other]);
-    let mut laptop = link_device(relay, &mut phone, "laptop");
-    add_member(relay, group, &mut phone, &mut senior, Role::Admin);
-    add_member(relay, group, &mut senior, &mut joiner, Role::Member);
-    save_text(relay, group, &mut joiner, "saved");
-    // The rotation gives the next promotion a higher epoch.
-    laptop.remove(group, &mut other);
-    laptop.set_role(group, junior.get_user_id(), Role::Admin).unwrap();
-    laptop.export();
-    laptop.remove(group, &mut senior);
-    let user_id = laptop.get_user_id();
-    laptop.set_role(group, user_id, Role::Member).unwrap();
-    relay.connect(&mut [&mut laptop, &mut junior, &mut phone, &mut joiner]);
-    assert_eq!(junior.get_texts(group), ["saved"]);
-    assert_eq!(junior.get_late_texts(group), NO_TEXTS, "void promotion");
 }

@@ -140,3 +140,33 @@ fn member_rotates_after_a_reset_has_kept_the_author_of_a_distrusted_change() {
     relay.connect(&mut [&mut carol]);
     assert_eq!(carol.get_texts(group), ["sent"]);
 }
+
+#[test]
+fn device_that_a_reset_excludes_opens_its_keys_to_the_revived_device() {
+    for is_member_removed in [false, true] {
+        let relay = &mut Relay::default();
+        let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+        let mut mallory = Peer::create_user("mallory");
+        let members = &mut [&mut mallory][..usize::from(is_member_removed)];
+        let (group, mut laptop) = revoke_laptop(relay, &mut phone, members);
+        if is_member_removed {
+            phone.remove(group, &mut mallory);
+        }
+        relay.connect(&mut [&mut phone, &mut laptop]);
+        laptop.reset_devices(&recovery_key, &[]).unwrap();
+        relay.connect(&mut [&mut laptop, &mut phone]);
+        assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+        assert_eq!(laptop.get_member_names(group), ["alice"]);
+        let excluded = if is_member_removed { &mut mallory } else { &mut phone };
+        check_is_excluded(relay, group, &mut laptop, excluded);
+    }
+}
+
+#[test]
+fn device_that_finds_its_revocation_in_a_contact_shows_that_it_is_revoked() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut bob]);
+    assert!(laptop.add_members(group, &[phone.get_contact()], Role::Admin).is_err());
+    assert_eq!(get_membership(&mut laptop, group), Membership::DeviceRevoked);
+}

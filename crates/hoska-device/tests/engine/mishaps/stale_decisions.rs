@@ -105,3 +105,27 @@ fn closed_group_stays_closed_when_a_stale_laptop_revokes_the_phone_that_closed_i
     assert!(bob.get_group_summary(group).unwrap().is_closed);
     assert_eq!(bob.get_late_texts(group), NO_TEXTS);
 }
+
+#[test]
+fn stale_removal_and_resignation_keep_the_joiner_of_a_newly_promoted_admin() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut senior, mut junior, mut other, mut joiner] =
+        ["alice", "senior", "junior", "other", "joiner"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut senior, &mut junior, &mut other]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut phone, &mut senior, Role::Admin);
+    add_member(relay, group, &mut senior, &mut joiner, Role::Member);
+    save_text(relay, group, &mut joiner, "saved");
+    // The rotation gives the next promotion a higher epoch.
+    laptop.remove(group, &mut other);
+    laptop.set_role(group, junior.get_user_id(), Role::Admin).unwrap();
+    laptop.export();
+    laptop.remove(group, &mut senior);
+    let user_id = laptop.get_user_id();
+    laptop.set_role(group, user_id, Role::Member).unwrap();
+    relay.connect(&mut [&mut laptop, &mut junior, &mut phone, &mut joiner]);
+    assert_eq!(junior.get_texts(group), ["saved"]);
+    assert_eq!(junior.get_late_texts(group), NO_TEXTS);
+    assert_eq!(junior.get_member_names(group), ["alice", "joiner", "junior"]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
+}

@@ -188,3 +188,58 @@ fn device_that_is_recovered_offline_with_a_slow_clock_is_told_why_it_is_excluded
     relay.connect(&mut [&mut recovered, &mut bob]);
     assert!(recovered.get_identity().unwrap().warning.unwrap().contains("clocks"));
 }
+
+#[test]
+fn exported_removal_of_an_admin_marks_only_what_its_joiner_writes_afterwards() {
+    let (clock, relay) = (Clock::new(), &mut Relay::default());
+    let [mut alice, mut admin, mut bob, mut carol] =
+        ["alice", "admin", "bob", "carol"].map(|name| clock.restart(Peer::create_user(name), 0));
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    add_member(relay, group, &mut admin, &mut carol, Role::Member);
+    save_text(relay, group, &mut carol, "saved");
+    clock.advance(1);
+    alice.remove(group, &mut admin);
+    clock.advance(1);
+    save_text(relay, group, &mut carol, "later");
+    alice.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(bob.get_texts(group), ["saved", "later"]);
+    assert_eq!(bob.get_late_texts(group), ["later"]);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(bob.get_late_texts(group), NO_TEXTS);
+}
+
+/// Returns the marked texts after an exported removal. The target has saved a message a second before
+/// it, with a clock that is `target_offset_seconds` ahead. The remover's is an hour ahead.
+fn list_marks_of_saved_message(target_offset_seconds: u64) -> Vec<String> {
+    let (clock, relay) = (Clock::new(), &mut Relay::default());
+    let [mut alice, mut bob, mut carol] =
+        ["alice", "bob", "carol"].map(|name| clock.restart(Peer::create_user(name), HOUR));
+    let group = create_group(relay, &mut alice, &mut [&mut bob, &mut carol]);
+    save_text(relay, group, &mut bob, "before");
+    relay.connect(&mut [&mut alice]);
+    let mut bob = clock.restart(bob, target_offset_seconds);
+    save_text(relay, group, &mut bob, "saved");
+    clock.advance(1);
+    alice.remove(group, &mut bob);
+    carol.pull(&mut alice);
+    alice.pull(&mut bob);
+    carol.pull(&mut alice);
+    assert_eq!(carol.get_texts(group), ["before", "saved"]);
+    let provisional_marks = carol.get_late_texts(group);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS);
+    provisional_marks
+}
+
+#[test]
+fn exported_removal_marks_no_saved_message_from_a_slow_clock() {
+    assert_eq!(list_marks_of_saved_message(0), NO_TEXTS);
+}
+
+#[test]
+#[should_panic(expected = "K26")]
+fn exported_removal_marks_no_saved_message_from_a_fast_clock() {
+    assert_eq!(list_marks_of_saved_message(2 * HOUR), NO_TEXTS, "K26");
+}

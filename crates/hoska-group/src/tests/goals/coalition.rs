@@ -65,6 +65,9 @@ impl Coalition {
                     if let Amendment::Ratify { user, .. } = items[0] {
                         items.push(Amendment::RatifyMessages { user });
                     }
+                    if let Amendment::Cutoff { user, .. } = items[0] {
+                        items.push(Amendment::CutoffTime { user, unix_seconds: u64::MAX });
+                    }
                     _ = history.try_append_amendment(entry, key_id, &items);
                     return;
                 }

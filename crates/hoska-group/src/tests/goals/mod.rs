@@ -36,6 +36,7 @@ enum Violation {
     ExposedKeySelected,
     RotationForced,
     LateMessageUnmarked,
+    AccompliceUnmarked,
     ViewsDiffer,
     RatificationForced,
     DecisionRepeated,
@@ -260,11 +261,8 @@ impl Scenario {
         if had_send_key && view.state_hash == previous_view.state_hash {
             require_goal(!self.list_send_keys().is_empty(), Violation::RotationForced)?;
         }
-        let is_marked = |&author: &Author| {
-            let mut cutoffs = group.find_cutoffs(author).into_iter();
-            cutoffs.any(|cutoff| cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID))
-        };
-        require_goal(expelled.iter().all(is_marked), Violation::LateMessageUnmarked)?;
+        let are_marked = expelled.iter().all(|&author| is_late_message_marked(group, author));
+        require_goal(are_marked, Violation::LateMessageUnmarked)?;
         let has_changed = view.state_hash != previous_view.state_hash;
         self.check_send_rule()?;
 
@@ -278,6 +276,13 @@ impl Scenario {
             !has_coalition(self.history.honest.get_current_view()),
             Violation::CoalitionDeviceLive,
         )?;
+        let group = &self.history.honest;
+        for user in group.iter_granted_users().filter(|&user| !get_user(user).is_honest()) {
+            for device in group.list_linked_devices(user) {
+                let is_marked = is_late_message_marked(group, Author { user, device: device.id });
+                require_goal(is_marked, Violation::AccompliceUnmarked)?;
+            }
+        }
         self.check_send_rule()
     }
 
@@ -323,6 +328,15 @@ impl Scenario {
         });
         key_ids
     }
+}
+
+fn is_late_message_marked(group: &Group, author: Author) -> bool {
+    let mut cutoffs = group.find_cutoffs(author).into_iter();
+    // The coalition chooses `sent_at_seconds`, so any time covers its message.
+    cutoffs.any(|cutoff| {
+        cutoff.exempt_before_seconds == 0
+            && cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID)
+    })
 }
 
 fn collect_members(view: &View) -> BTreeSet<UserId> {
