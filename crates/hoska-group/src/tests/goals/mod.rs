@@ -247,6 +247,7 @@ impl Scenario {
         let previous_view = self.history.honest.get_current_view().clone();
         let needed_ratification = self.needs_ratification();
         let had_send_key = !self.list_send_keys().is_empty();
+        let marked_accomplices = collect_marked_accomplices(&self.history.honest);
         self.history.release_event(id);
         let group = &self.history.honest;
         let view = group.get_current_view();
@@ -263,6 +264,8 @@ impl Scenario {
         }
         let are_marked = expelled.iter().all(|&author| is_late_message_marked(group, author));
         require_goal(are_marked, Violation::LateMessageUnmarked)?;
+        let are_marked = marked_accomplices.iter().all(|&it| is_late_message_marked(group, it));
+        require_goal(are_marked, Violation::AccompliceUnmarked)?;
         let has_changed = view.state_hash != previous_view.state_hash;
         self.check_send_rule()?;
 
@@ -276,13 +279,6 @@ impl Scenario {
             !has_coalition(self.history.honest.get_current_view()),
             Violation::CoalitionDeviceLive,
         )?;
-        let group = &self.history.honest;
-        for user in group.iter_granted_users().filter(|&user| !get_user(user).is_honest()) {
-            for device in group.list_linked_devices(user) {
-                let is_marked = is_late_message_marked(group, Author { user, device: device.id });
-                require_goal(is_marked, Violation::AccompliceUnmarked)?;
-            }
-        }
         self.check_send_rule()
     }
 
@@ -337,6 +333,13 @@ fn is_late_message_marked(group: &Group, author: Author) -> bool {
         cutoff.exempt_before_seconds == 0
             && cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID)
     })
+}
+
+/// Includes the users that `group` does not know yet.
+fn collect_marked_accomplices(group: &Group) -> Vec<Author> {
+    let users = USERS.iter().filter(|user| !user.is_honest());
+    let authors = users.map(|user| Author { user: user.id, device: user.devices[0].id() });
+    authors.filter(|&author| is_late_message_marked(group, author)).collect()
 }
 
 fn collect_members(view: &View) -> BTreeSet<UserId> {
