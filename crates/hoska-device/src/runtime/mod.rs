@@ -208,7 +208,8 @@ impl Device {
         self.call(move |engine| engine.readmit_checked_users(group_id, &user_ids, &lookups)).await
     }
 
-    /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one.
+    /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one. A
+    /// demotion that changes nothing is repeated after the catch-up, and fails without one.
     pub async fn set_role(
         &self,
         group_id: GroupId,
@@ -217,8 +218,20 @@ impl Device {
     ) -> Result<(), Error> {
         if role == Role::Admin {
             self.wait_for_group(group_id).await?;
+            return self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await;
         }
-        self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await
+        if self.exclude(move |engine| engine.try_demote(group_id, user_id)).await? {
+            return Ok(());
+        }
+        self.exclude(move |engine| match engine.try_demote(group_id, user_id)? {
+            true => Ok(()),
+            false => {
+                let reason = "the user is no admin on this device, which has not caught up with the \
+                              group; connect and repeat the call";
+                Err(Error::NotPermitted(reason.into()))
+            }
+        })
+        .await
     }
 
     /// Like [`Engine::remove_user`]. The result includes the groups that the catch-up has revealed.

@@ -226,3 +226,39 @@ async fn rename_after_a_restart_is_hidden_from_a_member_whose_removal_is_saved()
     wait_until(async || target.get_connectivity().is_caught_up).await;
     assert_eq!(get_name(&target).await, "Shelter");
 }
+
+#[tokio::test]
+async fn demotion_by_a_device_that_lacks_the_promotion_takes_effect_or_fails() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [ana, ben, dana] =
+        ["ana", "ben", "dana"].map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let group = create_group(&ana, &[&ben, &dana]).await;
+    let get_user_id =
+        async |device: &Device| device.call(Engine::get_identity).await.unwrap().user_id.unwrap();
+    let dana_id = get_user_id(&dana).await;
+    let count_admins = async |device: &Device| {
+        let details = device.call(move |engine| engine.get_group(group)).await;
+        details.map_or(0, |it| it.members.iter().filter(|it| it.role == Role::Admin).count())
+    };
+    ana.set_role(group, get_user_id(&ben).await, Role::Admin).await.unwrap();
+    wait_until(async || count_admins(&ben).await == 2).await;
+    ana.shutdown().await;
+    ben.set_role(group, dana_id, Role::Admin).await.unwrap();
+    wait_until_saved(&ben).await;
+
+    for offline in [true, false] {
+        let engine = Engine::open(&fixture.get_store_directory("ana"), Environment::default());
+        let options = DeviceOptions { offline, ..DeviceOptions::default() };
+        let ana = Device::start(engine.unwrap(), options).unwrap();
+        if offline {
+            let result = ana.set_role(group, dana_id, Role::Member).await;
+            assert!(matches!(result, Err(Error::NotPermitted(_))), "{result:?}");
+        } else {
+            // On a loaded machine, the catch-up can outlast a call.
+            wait_until(async || ana.set_role(group, dana_id, Role::Member).await.is_ok()).await;
+            wait_until(async || count_admins(&ben).await == 2).await;
+        }
+        ana.shutdown().await;
+    }
+}

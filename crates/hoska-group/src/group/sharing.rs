@@ -77,11 +77,14 @@ impl Group {
                 .is_none_or(|id| !report.grants.contains(id))
     }
 
-    /// Returns true if `author` could remove `target` in the current view, or is that user.
+    /// Returns true if `author` could remove `target` in the current view, also as the successor, or is
+    /// that user.
     pub fn can_remove(&self, author: UserId, target: UserId) -> bool {
         let changes = self.collect_changes();
         let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
-        author == target || (!self.info.is_direct && evaluation.can_remove(author, target))
+        author == target
+            || self.is_successor(author)
+            || (!self.info.is_direct && evaluation.can_remove(author, target))
     }
 
     /// Counts the grants of `user`, void or not, less its restorations.

@@ -42,10 +42,19 @@ pub fn check_recovered_feed(
     feed: &[FeedEntry],
 ) -> Result<(), Violation> {
     let shown = &simulation.records[device].feed;
+    // `is_duplicate` follows the current marks, and each change of a mark has a later entry.
+    let is_equal = |(shown, recovered): &(&FeedEntry, &FeedEntry)| {
+        let mut later_entries = feed.iter().filter(|entry| entry.sequence > shown.sequence);
+        shown == recovered
+            || (**shown == FeedEntry { is_duplicate: shown.is_duplicate, ..(*recovered).clone() }
+                && later_entries
+                    .any(|it| it.change == Change::Flagged && it.group_id == shown.group_id))
+    };
+    let difference = shown.iter().zip(feed).find(|entries| !is_equal(entries));
     ensure!(
-        feed.starts_with(shown),
+        feed.len() >= shown.len() && difference.is_none(),
         AtMostOnce,
-        "device {device} has lost feed entries that it had shown"
+        "device {device} has lost feed entries that it had shown; the first difference is {difference:?}"
     );
     Ok(())
 }

@@ -7,6 +7,7 @@ use hoska_device::{Engine, Error};
 use hoska_wire::{EventId, Topic};
 
 use super::ensure;
+use super::reachability::list_sides;
 use crate::model::{Author, Body, Event, EventSet, History, Id, Log, Message};
 use crate::simulation::Record;
 use crate::{Simulation, Violation};
@@ -15,6 +16,9 @@ use crate::{Simulation, Violation};
 pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
     // The marks of the first device with each set of applied events.
     let mut marks_by_events = BTreeMap::new();
+    let connected =
+        Vec::from_iter(list_sides(simulation).into_iter().flat_map(|side| side.devices));
+    let connected = Vec::from_iter(connected.into_iter().map(|device| &simulation.records[device]));
     let history = &simulation.history;
     let authors: BTreeMap<_, _> =
         simulation.records.iter().map(|record| (record.author.device, record.author)).collect();
@@ -34,7 +38,7 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
         );
 
         for (&topic, events) in groups {
-            check_members(engine, history, record, device, topic)?;
+            check_members(engine, history, record, device, topic, &connected)?;
             let (mut expected_marks, mut marked_ids) = (BTreeMap::new(), BTreeSet::new());
             for (event, _) in iter_messages(history, record, topic) {
                 let author = authors[&event.device];
@@ -97,6 +101,7 @@ fn check_members(
     record: &Record,
     device: usize,
     topic: Id,
+    connected: &[&Record],
 ) -> Result<(), Violation> {
     let (view, details) =
         (history.evaluate_view(&record.control_events[&topic]), engine.get_group(Topic(topic.0))?);
@@ -131,7 +136,11 @@ fn check_members(
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
         Membership::Removed => !is_live || is_reported_removed,
         // A device that a reset has revived must not act on the view from before its exclusion.
-        Membership::DevicePending => !is_live || is_awaiting_readmission(history, record, topic),
+        Membership::DevicePending => {
+            !is_live
+                || is_awaiting_readmission(history, record, topic)
+                || has_unreachable_exclusion(history, record, topic, connected)
+        }
     };
     ensure!(
         is_correct
@@ -156,6 +165,35 @@ fn is_awaiting_readmission(history: &History, record: &Record, topic: Id) -> boo
             && history.has_wrap(id, author)
     };
     history.was_ever_cut_off(author) && (generation == 0 || !events.iter().any(is_admission))
+}
+
+/// Returns whether a key excludes the device, and may therefore hide removals, and neither a live device
+/// nor a sibling that knows it can open that key among the `connected` ones.
+fn has_unreachable_exclusion(
+    history: &History,
+    record: &Record,
+    topic: Id,
+    connected: &[&Record],
+) -> bool {
+    let author = record.author;
+    let can_share = |holder: &Record| {
+        let events = &holder.control_events[&topic];
+        match holder.is_cut_off() {
+            false => history.evaluate_view(events).roster.contains(&holder.author),
+            true => {
+                holder.author.user == author.user
+                    && events.iter().any(|&id| history.get_view(id).roster.contains(&author))
+            }
+        }
+    };
+    let is_unreachable_exclusion = |&id: &Id| {
+        let view = history.get_view(id);
+        view.members.contains(&author.user)
+            && !view.roster.contains(&author)
+            && !connected.iter().any(|holder| holder.is_applied(id) && can_share(holder))
+    };
+    let unapplied = &history.list_control_events(topic) - &record.control_events[&topic];
+    history.was_ever_cut_off(author) && unapplied.iter().any(is_unreachable_exclusion)
 }
 
 fn list_messages(engine: &mut Engine, topic: Id) -> Result<Vec<model::Message>, Error> {

@@ -4,6 +4,7 @@ use hoska_device::model::{Membership, Operation, OperationState};
 use hoska_device::{Error, ErrorCategory};
 use hoska_wire::Topic;
 
+use super::admission::check_grants_are_sealed;
 use super::ensure;
 use super::reachability::list_sides;
 use crate::model::Id;
@@ -65,6 +66,7 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
         );
     }
     for device in list_sides(simulation).into_iter().flat_map(|side| side.devices) {
+        check_grants_are_sealed(simulation, device)?;
         simulation.observe_operations(device)?;
         for (index, (_, state)) in simulation.records[device].operations.clone() {
             let topic = simulation.sends[index].group;

@@ -102,7 +102,7 @@ pub enum Notice {
     Extension(NoticeItem),
     Dismissals { _log: Log, _ids: Vec<Id> },
     Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, _is_void: bool },
-    Withdrawal { _group: Id, _cause: Id },
+    Withdrawal { group: Id, cause: Id },
 }
 
 /// The payload of [`Notice::Extension`].

@@ -2,9 +2,27 @@
 
 use super::body::{Amendment, Operation};
 use super::membership::Grant;
-use super::{History, Id};
+use super::{History, Id, View};
 
 impl History {
+    /// Returns whether `user` can remove `target` in `view`, as an admin or as the successor.
+    pub fn can_remove(&self, view: &View, user: Id, target: Id) -> bool {
+        let [rank, target_rank] = [user, target].map(|user| {
+            let grants = view.iter_grants(user);
+            let live =
+                grants.filter(|(id, it)| view.is_grant_live(user, *id) && it.has_admin_role());
+            live.map(|(id, grant)| (self.get_rank(id), grant.index)).min()
+        });
+        rank.is_some_and(|rank| target_rank.is_none_or(|other| rank < other))
+            || self.is_successor(view, user)
+    }
+
+    fn is_successor(&self, view: &View, user: Id) -> bool {
+        let live = view.grants.iter().filter(|((user, id), _)| view.is_grant_live(*user, *id));
+        let senior = live.min_by_key(|((_, id), grant)| (self.get_rank(*id), grant.index));
+        view.admins.is_empty() && !view.is_closed && senior.is_some_and(|((it, _), _)| *it == user)
+    }
+
     /// Returns whether the control event `id` is valid in the view in which it is judged.
     pub fn is_authorized(&self, id: Id) -> bool {
         let (Some(event), control) = (self.find_event(id), self.get_control(id)) else {
@@ -53,15 +71,7 @@ impl History {
             // Another rename is valid and ignored, but no honest device authors one.
             Amendment::Rename { .. } => is_admin,
             Amendment::Close => is_admin && !is_direct,
-            Amendment::Succeed { .. } => {
-                let live =
-                    view.grants.iter().filter(|((user, id), _)| view.is_grant_live(*user, *id));
-                let senior = live.min_by_key(|((_, id), grant)| (self.get_rank(*id), grant.index));
-                view.admins.is_empty()
-                    && !view.is_closed
-                    && !is_direct
-                    && senior.is_some_and(|((user, _), _)| *user == author)
-            }
+            Amendment::Succeed { .. } => !is_direct && self.is_successor(&view, author),
         };
         match &control.operation {
             Operation::Amend { items, .. } => items.iter().all(is_valid_item),

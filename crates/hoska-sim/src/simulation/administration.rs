@@ -8,6 +8,7 @@ use hoska_wire::Topic;
 use super::Simulation;
 use super::observe::Outcome;
 use crate::Violation;
+use crate::check::admission::{track_queued_grant, untrack_queued_grants};
 use crate::check::ensure;
 use crate::check::expectations::{Exclusion, ExclusionKind, GrantCall};
 use crate::model::{Id, View};
@@ -31,6 +32,7 @@ impl Simulation {
         let call = |engine: &mut hoska_device::Engine| {
             engine.set_role(Topic(topic.0), UserId(user.0), role)
         };
+        untrack_queued_grants(self, (device, group), user);
         let outcome = if is_admin {
             self.record_regrant(device, topic, user);
             self.call_engine(device, call)?
@@ -38,7 +40,9 @@ impl Simulation {
             let exclusion = Exclusion::new(self, ExclusionKind::Group(topic), device, user);
             self.call_exclusion(exclusion, call)?
         };
-        let is_queued = is_admin && self.list_queued_users(device, topic).contains(&user);
+        let is_queued = is_admin
+            && matches!(outcome, Outcome::Accepted(()))
+            && track_queued_grant(self, (device, group), user, true, &[]);
         self.check_effect("role changes", (device, group), outcome, |view| {
             is_queued || view.admins.contains(&user) == is_admin
         })
@@ -68,7 +72,11 @@ impl Simulation {
         let ids = Vec::from_iter(users.iter().map(|user| UserId(user.0)));
         let outcome =
             self.call_engine(device, |engine| engine.readmit_users(Topic(topic.0), &ids))?;
-        let queued_users = self.list_queued_users(device, topic);
+        let mut queued_users = users.clone();
+        queued_users.retain(|&user| {
+            matches!(outcome, Outcome::Accepted(()))
+                && track_queued_grant(self, (device, group), user, false, &[])
+        });
         self.check_effect("readmissions", (device, group), outcome, |view| {
             users.is_subset(&(&view.members | &queued_users))
         })

@@ -5,7 +5,9 @@ use hoska_device::replica::Replica;
 use hoska_device::{Committed, Engine, Error};
 
 use super::Simulation;
-use crate::check::{at_most_once, dependencies, expectations, held, refusal, removal, saved};
+use crate::check::{
+    admission, at_most_once, dependencies, expectations, held, refusal, removal, saved,
+};
 use crate::model::{Body, Id};
 use crate::scenario::CrashKind;
 use crate::{Promise, Violation};
@@ -106,7 +108,7 @@ impl Simulation {
         if status.unsaved > 0 || previous.unsaved > 0 {
             self.observe_operations(device)?;
         }
-        Ok(())
+        admission::check_queued_grants(self, device)
     }
 
     /// An applied event that the model does not know yet is the device's own.

@@ -14,7 +14,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::Simulation;
 use super::observe::Outcome;
 use crate::Violation;
-use crate::check::admission::{check_roster, list_reachable_revocations};
+use crate::check::admission::{
+    check_roster, list_reachable_revocations, track_queued_grant, untrack_queued_grants,
+};
 use crate::check::ensure;
 use crate::check::expectations::{Exclusion, ExclusionKind, GrantCall};
 use crate::model::{Author, Id};
@@ -148,7 +150,7 @@ impl Simulation {
             self.expectations.grant_calls.push(call);
         }
         if let (Outcome::Accepted(()), Some(view)) = (outcome, self.find_view(device, group)) {
-            if self.list_queued_users(device, topic).contains(&user) {
+            if track_queued_grant(self, (device, group), user, is_admin, &revoked) {
                 self.summary.count("grants queued behind drafts", 1);
                 return Ok(());
             }
@@ -171,6 +173,7 @@ impl Simulation {
         has_recovery_key: bool,
     ) -> Result<(), Violation> {
         let Some((user, topic)) = self.find_user_and_topic(target, group) else { return Ok(()) };
+        untrack_queued_grants(self, (device, group), user);
         let recovery_key = has_recovery_key.then(|| self.recovery_keys[&user].clone());
         let exclusion = Exclusion::new(self, ExclusionKind::Group(topic), device, user);
         let outcome = self.call_exclusion(exclusion, |engine| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hoska_device::model::{Change, FeedEntry, NewMessage, OperationId, OperationState, Status};
 
+use crate::check::admission::QueuedGrant;
 use crate::check::expectations::GrantCall;
 use crate::model::{Author, Body, Event, EventSet, History, Id, Log, Notice};
 
@@ -38,14 +39,18 @@ pub struct Record {
     /// The events that an import has confirmed, or that were seen in some state.
     pub received_ids: BTreeSet<Id>,
     pub status: Status,
-    /// The group and cause of each `Dropped` notice to the device.
-    drop_causes: BTreeSet<(Id, Id)>,
+    /// The group, cause and sending device of each `Dropped` notice to the device.
+    drop_causes: BTreeSet<(Id, Id, Id)>,
+    /// The same of each `Withdrawal`.
+    withdrawn_causes: BTreeSet<(Id, Id, Id)>,
     /// The `Removal` notices that it has received.
     removal_reports: BTreeSet<Id>,
     /// By group, the last time at which the user was dropped while the device had drafts.
     pub drop_times: BTreeMap<Id, Duration>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
+    /// The accepted additions, promotions and readmissions that are still in its outbox.
+    pub queued_grants: Vec<QueuedGrant>,
 }
 
 /// One message that an application has tried to send.
@@ -80,9 +85,11 @@ impl Record {
             received_ids: BTreeSet::new(),
             status: Status::default(),
             drop_causes: BTreeSet::new(),
+            withdrawn_causes: BTreeSet::new(),
             removal_reports: BTreeSet::new(),
             drop_times: BTreeMap::new(),
             grant_calls: Vec::new(),
+            queued_grants: Vec::new(),
         }
     }
 
@@ -95,12 +102,32 @@ impl Record {
         self.was_linked && !self.own_log.is_live(self.author.device)
     }
 
-    /// Returns whether the device's events, a notice with an unapplied cause or a true report drop its user.
+    /// Returns whether the device's events drop its user, or a member's device has said so: in a notice
+    /// with an unapplied cause, or in a true report that does not establish a removal.
     pub fn is_dropped(&self, history: &History, topic: Id) -> bool {
-        self.drop_causes.iter().any(|&(group, cause)| group == topic && !self.is_applied(cause))
-            || !self.list_true_reports(history, topic).is_empty()
-            || self.control_events.get(&topic).is_some_and(|events| {
-                history.evaluate_view(events).dropped_users.contains(&self.author.user)
+        let (user, events) = (self.author.user, self.control_events.get(&topic));
+        let Some(view) = events.map(|events| history.evaluate_view(events)) else { return false };
+        // If a member's devices have revoked each other, each is believed.
+        let is_believed = |device: Id| {
+            view.members.iter().any(|&user| {
+                view.roster.contains(&Author { user, device })
+                    || (view.logs[&user].has_link(device)
+                        && view.roster.iter().all(|author| author.user != user))
+            })
+        };
+        let mut notices = self.drop_causes.difference(&self.withdrawn_causes);
+        view.dropped_users.contains(&user)
+            || notices.any(|&(group, cause, sender)| {
+                group == topic
+                    && view.members.contains(&user)
+                    && !self.is_applied(cause)
+                    && is_believed(sender)
+            })
+            || self.list_true_reports(history, topic).into_iter().any(|(sender, is_dropped)| {
+                is_dropped
+                    || (view.roster.contains(&self.author)
+                        && sender.user != user
+                        && !history.can_remove(&view, sender.user, user))
             })
     }
 
@@ -112,12 +139,12 @@ impl Record {
         self.list_true_reports(history, topic).into_iter().any(|(sender, is_dropped)| {
             !is_dropped
                 && (sender.user == user
-                    || view.admins.contains(&sender.user)
+                    || history.can_remove(&view, sender.user, user)
                     || !view.roster.contains(&self.author))
         })
     }
 
-    /// Lists the senders of the reports with an unapplied head whose events, together with this
+    /// Lists the live senders of the reports with an unapplied head whose events, together with this
     /// device's, leave its user no member. The flag is true if they leave it dropped.
     fn list_true_reports(&self, history: &History, topic: Id) -> Vec<(Author, bool)> {
         let evaluate = |id: &Id| {
@@ -128,7 +155,9 @@ impl Record {
             };
             let is_current = group == topic && !self.is_applied(head);
             let (sender, events) = history.report_sources.get(id).filter(|_| is_current)?;
-            let view = history.evaluate_view(&(events | self.control_events.get(&topic)?));
+            let own_events = self.control_events.get(&topic)?;
+            history.evaluate_view(own_events).roster.get(sender)?;
+            let view = history.evaluate_view(&(events | own_events));
             let is_dropped = view.dropped_users.contains(&self.author.user);
             (!view.members.contains(&self.author.user)).then_some((*sender, is_dropped))
         };
@@ -180,7 +209,15 @@ impl Record {
                 }
                 Body::Notice { recipient, notice: Notice::Dropped { group, cause } } => {
                     let is_recipient = *recipient == self.author.device;
-                    self.drop_causes.extend(is_recipient.then_some((*group, *cause)));
+                    self.drop_causes.extend(is_recipient.then_some((*group, *cause, event.device)));
+                }
+                Body::Notice { recipient, notice: Notice::Withdrawal { group, cause } } => {
+                    let is_recipient = *recipient == self.author.device;
+                    self.withdrawn_causes.extend(is_recipient.then_some((
+                        *group,
+                        *cause,
+                        event.device,
+                    )));
                 }
                 Body::Notice { recipient, notice: Notice::Removal { .. } } => {
                     let is_recipient = *recipient == self.author.device;

@@ -71,9 +71,10 @@ impl Transaction<'_> {
     pub(super) fn share_keys_with_revived_siblings(&mut self, group: &Group) -> Result<(), Error> {
         let signer = self.get_signer()?;
         let log = &signer.contact.log;
-        let member = group.get_current_view().find_member(log.user_id());
         if !self.memory.is_revoked()
-            || member.is_none_or(|member| member.log.generation() >= log.generation())
+            || group
+                .get_user_log(log.user_id())
+                .is_none_or(|it| it.generation() >= log.generation())
         {
             return Ok(());
         }

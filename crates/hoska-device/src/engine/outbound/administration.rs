@@ -112,6 +112,20 @@ impl Engine {
         })
     }
 
+    /// Like [`Self::set_role`] with the member role. Returns false if that has changed nothing, and relays
+    /// may have a promotion of the user that the device lacks.
+    pub(crate) fn try_demote(&mut self, group_id: GroupId, user_id: UserId) -> Result<bool, Error> {
+        self.transact(|transaction| {
+            let mut grants = transaction.list_queued_grants(group_id)?.into_iter();
+            let is_conclusive = transaction.get_joined_group(group_id)?.is_admin(user_id)
+                || grants.any(|(contact, _)| contact.log.user_id() == user_id)
+                || transaction.has_current_view(group_id)?
+                || !transaction.uses_relays()?;
+            transaction.set_role(group_id, user_id, Role::Member, Timing::AfterSync)?;
+            Ok(is_conclusive)
+        })
+    }
+
     /// Grants dropped users their former roles, and the messages that they have missed. That is queued
     /// until the group is synced and lookups of the users have ended, or until an export.
     pub fn readmit_users(&mut self, group_id: GroupId, user_ids: &[UserId]) -> Result<(), Error> {

@@ -91,7 +91,8 @@ impl Transaction<'_> {
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
         let mut counts =
             BTreeMap::from_iter(rows.into_iter().map(|(user, count)| (UserId(user), Some(count))));
-        if group.is_admin(self.get_user_id()?) {
+        // A successor takes the role and ratifies in one step.
+        if group.is_admin(self.get_user_id()?) || group.is_successor(self.get_user_id()?) {
             for dropped in group.list_dropped_users() {
                 counts.entry(dropped.contact.log.user_id()).or_default();
             }

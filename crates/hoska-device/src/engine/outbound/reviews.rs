@@ -31,6 +31,8 @@ impl Transaction<'_> {
     pub(super) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, 1, 0)", [topic.0])?;
         self.memory.history_deadlines.remove(&topic);
+        // It counts as unsaved until a sync, because newer members may need a merging key to open it.
+        self.require_rotation(topic)?;
         self.request_fresh_sync(topic);
         Ok(())
     }

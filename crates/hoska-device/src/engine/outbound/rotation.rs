@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use hoska_group::{
-    Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, UserId, UserLog,
+    Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, SyncProgress, UserId,
+    UserLog,
 };
 use hoska_wire::{EventId, Topic};
 
@@ -15,12 +16,29 @@ use crate::replica::LookupOutcome;
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
+        self.send_unsynced_revocations(topic)?;
         let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
         let (logs, distrusted) =
             (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
         let options =
             KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
         self.author_events(topic, |group, local, rng| group.rotate_key(local, options, rng))
+    }
+
+    /// Sends the user's log to the group's inbox if a key will carry its revocations without a sync.
+    /// Members that this device does not know get no wrap for that key.
+    fn send_unsynced_revocations(&mut self, topic: Topic) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let log = &signer.contact.log;
+        if log.has_revocation_outside(group.get_user_log(log.user_id()).as_ref())
+            && group.lacks_log_entries(log)
+            && self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
+            && let Some(inbox) = group.derive_inbox()
+        {
+            let notice = inbox.seal_log(&signer.secrets, log, &mut self.memory.environment.rng)?;
+            self.submit_notice(&notice)?;
+        }
+        Ok(())
     }
 
     /// Rotates if this device knows of a link or revocation that the group lacks. Call it before

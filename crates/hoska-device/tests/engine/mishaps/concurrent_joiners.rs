@@ -4,6 +4,7 @@ use hoska_device::replica::{LookupOutcome, Replica};
 use hoska_wire::Class;
 
 use super::*;
+use crate::saving::{report_receipts, set_relays};
 
 /// Removes `target` under a key that no earlier view of the group has.
 fn remove_under_new_key(relay: &mut Relay, group: GroupId, admin: &mut Peer, target: &mut Peer) {
@@ -236,4 +237,38 @@ fn further_changes_do_not_shorten_the_merge_delay_of_a_member() {
         bob.rename_group(group, &format!("name {index}")).unwrap();
         assert_eq!(deliver_branches(&mut bob), expected_delays);
     }
+}
+
+#[test]
+fn exported_revocation_binds_a_member_that_the_revoking_device_does_not_know() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    relay.connect(&mut [&mut alice]);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
+    lost_phones::check_is_excluded(relay, group, &mut carol, &mut phone);
+}
+
+#[test]
+fn offline_removals_count_as_unsaved_until_a_newer_member_can_open_them() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut other, mut mallory] =
+        ["alice", "bob", "carol", "other", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut other, &mut mallory]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut bob, &mut carol, Role::Member);
+    alice.remove(group, &mut other);
+    alice.remove(group, &mut mallory);
+    set_relays(&mut alice, &[1, 2, 3]);
+    report_receipts(&mut alice, Class::Control, usize::MAX, &[1, 2]);
+    assert_eq!(alice.get_status().unwrap().unsaved, 1);
+    alice.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
+    alice.finish_sync(group);
+    report_receipts(&mut alice, Class::Control, usize::MAX, &[1, 2]);
+    assert_eq!(alice.get_status().unwrap().unsaved, 0);
+    carol.pull(&mut alice);
+    assert_eq!(carol.get_member_names(group), ["alice", "bob", "carol"]);
 }

@@ -127,3 +127,21 @@ fn closed_group_gets_no_admin() {
     assert_eq!(bob.get_member_names(group), ["bob"]);
     assert!(!has_admin(&mut bob, group));
 }
+
+#[test]
+fn user_is_told_that_a_successor_has_ratified_its_removal() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut senior, mut dana] = ["alice", "senior", "dana"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut senior, &mut dana]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    laptop.remove(group, &mut dana);
+    let options = LeaveOptions { successor: Some(dana.get_user_id()), ..LeaveOptions::default() };
+    phone.leave_group(group, &options).unwrap();
+    for peer in [&mut phone, &mut laptop, &mut dana, &mut senior] {
+        relay.connect(&mut [peer]);
+    }
+    assert_eq!(senior.get_member_names(group), ["senior"]);
+    assert!(senior.get_group(group).unwrap().dropped_users.is_empty());
+    relay.connect(&mut [&mut dana]);
+    assert_eq!(get_membership(&mut dana, group), Membership::Removed);
+}

@@ -36,7 +36,6 @@ enum Violation {
     ExposedKeySelected,
     RotationForced,
     LateMessageUnmarked,
-    AccompliceUnmarked,
     ViewsDiffer,
     RatificationForced,
     DecisionRepeated,
@@ -99,10 +98,16 @@ impl Scenario {
                 _ => self.coalition.run_step(&mut self.history),
             }
         }
-        let Some(expelled) = self.expel_coalition()? else { return Ok(()) };
+        let Some(mut expelled) = self.expel_coalition()? else { return Ok(()) };
         let regranted = self.history.rng.random_bool(0.5).then(|| self.regrant_honest_user());
         self.honest_users[0].rotate_key(&mut self.history);
         self.decide()?;
+        // Their grants are void, or still withheld.
+        let accomplices = USERS.iter().filter(|user| !user.is_honest());
+        for user in accomplices.filter(|user| self.history.honest.count_removals(user.id) == 0) {
+            let author = Author { user: user.id, device: user.devices[0].id() };
+            expelled.extend(is_late_message_marked(&self.history.honest, author).then_some(author));
+        }
 
         for _ in 0..self.history.rng.random_range(0..15) {
             self.coalition.run_step(&mut self.history);
@@ -247,7 +252,6 @@ impl Scenario {
         let previous_view = self.history.honest.get_current_view().clone();
         let needed_ratification = self.needs_ratification();
         let had_send_key = !self.list_send_keys().is_empty();
-        let marked_accomplices = collect_marked_accomplices(&self.history.honest);
         self.history.release_event(id);
         let group = &self.history.honest;
         let view = group.get_current_view();
@@ -264,8 +268,6 @@ impl Scenario {
         }
         let are_marked = expelled.iter().all(|&author| is_late_message_marked(group, author));
         require_goal(are_marked, Violation::LateMessageUnmarked)?;
-        let are_marked = marked_accomplices.iter().all(|&it| is_late_message_marked(group, it));
-        require_goal(are_marked, Violation::AccompliceUnmarked)?;
         let has_changed = view.state_hash != previous_view.state_hash;
         self.check_send_rule()?;
 
@@ -333,13 +335,6 @@ fn is_late_message_marked(group: &Group, author: Author) -> bool {
         cutoff.exempt_before_seconds == 0
             && cutoff.last_seen.iter().all(|it| it.id != LATE_MESSAGE_ID)
     })
-}
-
-/// Includes the users that `group` does not know yet.
-fn collect_marked_accomplices(group: &Group) -> Vec<Author> {
-    let users = USERS.iter().filter(|user| !user.is_honest());
-    let authors = users.map(|user| Author { user: user.id, device: user.devices[0].id() });
-    authors.filter(|&author| is_late_message_marked(group, author)).collect()
 }
 
 fn collect_members(view: &View) -> BTreeSet<UserId> {
