@@ -46,7 +46,7 @@ impl Transaction<'_> {
     pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
         self.update_changed_groups()?;
         // Its view can be months old, and a key would admit it to that view.
-        if self.is_pending_in(topic)? {
+        if self.awaits_admission(topic)? {
             return Err(Error::NotPermitted(Membership::DevicePending.describe().into()));
         }
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
@@ -123,15 +123,21 @@ impl Transaction<'_> {
         Ok(is_expected)
     }
 
+    /// Returns true if the user is a member and the group has not admitted this device. No notice
+    /// changes that, or a false one would keep a reset from the group, or end the wait.
+    fn awaits_admission(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+        Ok(!self.is_live_in(topic)?
+            && !self.memory.is_revoked()
+            && group.get_current_view().find_member(user).is_some())
+    }
+
     /// Sends the user's log to other members if this device cannot take it to the group, and returns
     /// true in that case: the group does not have this device or has dropped its user, or the log has
     /// no live device or voids the user's grants.
     pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
         let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
-        // No notice changes this, or a false one would keep a reset from the group.
-        let is_pending = !self.is_live_in(topic)?
-            && !self.memory.is_revoked()
-            && group.get_current_view().find_member(log.user_id()).is_some();
+        let is_pending = self.awaits_admission(topic)?;
         // A readmission would bring back the devices that a dropped user has revoked since.
         let is_stranded = match group.find_dropped_user(log.user_id()) {
             Some(dropped) => log.has_revocation_outside(Some(&dropped.contact.log)),

@@ -170,3 +170,20 @@ fn device_that_finds_its_revocation_in_a_contact_shows_that_it_is_revoked() {
     assert!(laptop.add_members(group, &[phone.get_contact()], Role::Admin).is_err());
     assert_eq!(get_membership(&mut laptop, group), Membership::DeviceRevoked);
 }
+
+#[test]
+fn revived_device_that_is_told_of_its_removal_authors_nothing() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("bob");
+    let [mut alice, mut carol] = ["alice", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut carol]);
+    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    phone.revoke_device(laptop.get_device_id()).unwrap();
+    relay.connect(&mut [&mut phone, &mut alice, &mut laptop]);
+    alice.remove(group, &mut phone);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut alice, &mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Removed);
+    assert!(laptop.remove_member(group, carol.get_user_id(), None).is_err());
+}
