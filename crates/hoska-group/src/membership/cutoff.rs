@@ -145,6 +145,13 @@ impl Evaluation<'_> {
                 objections.extend(sustained.map(|it| ((it.user, it.id), it)));
             }
         }
+        // An exclusion outside the frontier gets no cutoff, except from the accomplices themselves.
+        let mut cutoffs = objections.values().flat_map(|objection| self.iter_cutoffs(objection));
+        let mut strict = self.to_lenient(Leniency::default());
+        if cutoffs.all(|cutoff| strict.is_void(cutoff.change)) {
+            return vec![vec![Cutoff::default()]];
+        }
+        drop(cutoffs);
         let mut causes = Vec::new();
         for objection in objections.values() {
             if matches!(objection.origin, Origin::Event { is_demotion: true, .. })
@@ -158,7 +165,7 @@ impl Evaluation<'_> {
             causes.push(cutoffs);
         }
         causes.extend(removals.values().map(|it| self.list_cutoffs_of_removal(it, author)));
-        if causes.is_empty() { vec![vec![Cutoff::default()]] } else { causes }
+        causes
     }
 
     /// A void cutoff counts too, because a further one can only mark more messages.

@@ -115,6 +115,7 @@ impl History {
         if last_removals.is_empty() {
             last_removals = select_last(&removals);
         }
+        let first_index = cutoffs.len();
         for (id, grant) in view.iter_grants(user).filter(|_| grants.is_empty()) {
             last_removals.extend(&grant.removals);
             let chain = std::iter::successors(Some(id), |&id| self.get_control(id).get_authority());
@@ -130,6 +131,10 @@ impl History {
                     }
                 }
             }
+        }
+        let mut items = cutoffs[first_index..].iter().flatten();
+        if grants.is_empty() && items.all(|item| item.is_void(&view.void_events)) {
+            return vec![None];
         }
         for removal in last_removals {
             match self.get_control(removal).find_last_seen(user) {

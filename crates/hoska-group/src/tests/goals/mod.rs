@@ -36,6 +36,8 @@ enum Violation {
     ExposedKeySelected,
     RotationForced,
     LateMessageUnmarked,
+    /// An open bug in about 1 of 5,000 histories. See `journal/bug-void-ratification-unmarks-an-accomplice.md`.
+    AccompliceUnmarkedAtExpulsion,
     ViewsDiffer,
     RatificationForced,
     DecisionRepeated,
@@ -106,7 +108,9 @@ impl Scenario {
         let accomplices = USERS.iter().filter(|user| !user.is_honest());
         for user in accomplices.filter(|user| self.history.honest.count_removals(user.id) == 0) {
             let author = Author { user: user.id, device: user.devices[0].id() };
-            expelled.extend(is_late_message_marked(&self.history.honest, author).then_some(author));
+            let is_marked = is_late_message_marked(&self.history.honest, author);
+            require_goal(is_marked, Violation::AccompliceUnmarkedAtExpulsion)?;
+            expelled.push(author);
         }
 
         for _ in 0..self.history.rng.random_range(0..15) {
@@ -389,4 +393,10 @@ fn removal_follows_the_heads_of_each_revocation_by_its_target() {
 #[test]
 fn another_member_delivers_a_revocation_that_voids_its_own_user() {
     assert_eq!(Scenario::with_operations(794_200, false).check_goals(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "AccompliceUnmarkedAtExpulsion")]
+fn void_ratification_by_a_stolen_device_unmarks_no_accomplice() {
+    assert_eq!(Scenario::new(6123).check_goals(), Ok(()));
 }
