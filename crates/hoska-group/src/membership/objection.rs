@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use super::Evaluation;
 use super::coverage::Coverage;
-use super::ledger::{ChangeIndex, Ratification};
+use super::ledger::{ChangeIndex, Ratification, RemovalRecord};
 use crate::amendment::ExclusionId;
 use crate::identity::{Generation, UserId};
 
@@ -136,7 +136,13 @@ impl Evaluation<'_> {
         let mut ratifications = ratifications.iter().filter(|next| past.contains(next.change));
         let naming = ratifications.clone().filter(|next| next.exclusions.contains(&objection.id));
         let mut verdicts = naming.map(|next| self.can_overrule(next, change, objection)).peekable();
+        // No honest ratification names a removal that is not open, so none would disagree.
+        let is_final = |removal: &RemovalRecord| {
+            removal.last_seen.is_some()
+                && self.ledger.changes[removal.change].id.0 == objection.id.0
+        };
         if self.leniency.counts_void_ratifications
+            && !self.ledger.get_record(objection.user).removals.iter().any(is_final)
             && verdicts.peek().is_some()
             && verdicts.all(|overrules| overrules)
         {

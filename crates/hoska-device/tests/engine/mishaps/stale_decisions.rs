@@ -129,3 +129,20 @@ fn stale_removal_and_resignation_keep_the_joiner_of_a_newly_promoted_admin() {
     assert_eq!(junior.get_member_names(group), ["alice", "joiner", "junior"]);
     assert_eq!(get_membership(&mut joiner, group), Membership::Member);
 }
+
+#[test]
+fn member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_before() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut dana] = ["alice", "admin", "dana"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut dana]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    let texts = ["first", "second", "third"];
+    for text in texts {
+        add_member(relay, group, &mut alice, &mut Peer::create_user(text), Role::Member);
+        save_text(relay, group, &mut alice, text);
+    }
+    admin.remove(group, &mut dana);
+    dana.pull(&mut admin);
+    relay.connect(&mut [&mut admin, &mut dana]);
+    assert_eq!(dana.get_texts(group), texts);
+}

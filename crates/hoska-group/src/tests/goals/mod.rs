@@ -37,7 +37,7 @@ enum Violation {
     RotationForced,
     LateMessageUnmarked,
     /// An open bug in about 1 of 5,000 histories. See `journal/bug-void-ratification-unmarks-an-accomplice.md`.
-    AccompliceUnmarkedAtExpulsion,
+    CutoffMissing,
     ViewsDiffer,
     RatificationForced,
     DecisionRepeated,
@@ -107,10 +107,7 @@ impl Scenario {
         // Their grants are void, or still withheld.
         let accomplices = USERS.iter().filter(|user| !user.is_honest());
         for user in accomplices.filter(|user| self.history.honest.count_removals(user.id) == 0) {
-            let author = Author { user: user.id, device: user.devices[0].id() };
-            let is_marked = is_late_message_marked(&self.history.honest, author);
-            require_goal(is_marked, Violation::AccompliceUnmarkedAtExpulsion)?;
-            expelled.push(author);
+            expelled.push(Author { user: user.id, device: user.devices[0].id() });
         }
 
         for _ in 0..self.history.rng.random_range(0..15) {
@@ -270,8 +267,10 @@ impl Scenario {
         if had_send_key && view.state_hash == previous_view.state_hash {
             require_goal(!self.list_send_keys().is_empty(), Violation::RotationForced)?;
         }
-        let are_marked = expelled.iter().all(|&author| is_late_message_marked(group, author));
-        require_goal(are_marked, Violation::LateMessageUnmarked)?;
+        for &author in expelled {
+            require_goal(!group.find_cutoffs(author).is_empty(), Violation::CutoffMissing)?;
+            require_goal(is_late_message_marked(group, author), Violation::LateMessageUnmarked)?;
+        }
         let has_changed = view.state_hash != previous_view.state_hash;
         self.check_send_rule()?;
 
@@ -396,7 +395,6 @@ fn another_member_delivers_a_revocation_that_voids_its_own_user() {
 }
 
 #[test]
-#[should_panic(expected = "AccompliceUnmarkedAtExpulsion")]
 fn void_ratification_by_a_stolen_device_unmarks_no_accomplice() {
     assert_eq!(Scenario::new(6123).check_goals(), Ok(()));
 }
