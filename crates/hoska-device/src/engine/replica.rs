@@ -412,7 +412,8 @@ impl Transaction<'_> {
                 (first_epoch <= last_epoch && !is_deleted).then_some(first_epoch..=last_epoch);
             let (mode, last_epoch) = match watched_topics.contains(&topic) {
                 true => (TopicMode::Subscribed, Epoch::MAX),
-                false => (mode, last_epoch),
+                // A stale removal can be concurrent with deeper keys that have a wrap for this device.
+                false => (mode, last_epoch.saturating_add((!self.memory.is_revoked()).into())),
             };
             interests.insert(topic, build_interest(topic, mode, last_epoch, message_epochs));
         }

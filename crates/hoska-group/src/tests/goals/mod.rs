@@ -36,7 +36,8 @@ enum Violation {
     ExposedKeySelected,
     RotationForced,
     LateMessageUnmarked,
-    /// An open bug in about 1 of 5,000 histories. See `journal/bug-void-ratification-unmarks-an-accomplice.md`.
+    /// This and the previous one occur in 2 of 40,000 histories. See
+    /// `journal/bug-void-ratification-unmarks-an-accomplice.md`.
     CutoffMissing,
     ViewsDiffer,
     RatificationForced,
@@ -397,4 +398,10 @@ fn another_member_delivers_a_revocation_that_voids_its_own_user() {
 #[test]
 fn void_ratification_by_a_stolen_device_unmarks_no_accomplice() {
     assert_eq!(Scenario::new(6123).check_goals(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "CutoffMissing")]
+fn void_ratification_before_the_first_sync_unmarks_no_accomplice() {
+    assert_eq!(Scenario::new(39_779).check_goals(), Ok(()));
 }
