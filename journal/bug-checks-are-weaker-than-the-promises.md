@@ -25,6 +25,12 @@ and only a change's own error excuses its missing event. A full link and a parti
 
 `relay-replacement` passes without pulls between relays (K89), because connected members upload what a relay lacks. `relay-handover` does the same to the relays while no member is connected.
 
+A later reviewer (a model) found four checks of membership too weak. Each queued grant, promotion and readmission must now take effect or show an error, without a device whose revocation was reachable.
+`dropped` needs a notice or true report from a member's device that is not withdrawn. `removed` needs one from a user who outranks the target. In the goals test, the coalition authors `CutoffTime`, and no time may cover a
+late message. The first three showed nothing new; the goals test found [a bug](bug-void-ratification-unmarks-an-accomplice.md).
+
+One check was too strict. Seed 2052000542 reported a lost feed entry whose `is_duplicate` had changed with a mark, as the API documents. That field may now differ if a `flagged` entry of the group follows.
+
 **Not reached.** The exemptions of the black-box check (K85); the loosened
 failover bound (K86); scenarios that pass or fail with any change of timing (K88); 
 and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0

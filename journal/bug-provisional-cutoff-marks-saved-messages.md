@@ -28,11 +28,18 @@ One outside the frontier was replaced only once per user, because each replaceme
 An independent tester (a model) showed this with a clock that is an hour slow; `repro/history/slow_clock_leaves_late_messages_unmarked` is an expected failure. That message has the same
 bytes as one that was saved an hour before the removal. The fix stays, because the old rule hid saved alarms with correct clocks. A second offline revocation before an export also moves the time for the first.
 
-**What remains of K26.** Both cases end at an admin's next sync.
+**What remains of K26.** A saved message is marked until an admin's next sync if its time is not below the second of the exclusion, as from a fast clock. It has the same bytes as a later message from a correct clock.
+The [users whom the target has added](bug-joiners-of-an-excluded-admin-are-marked.md) are fixed.
 
-- A saved message is marked if its time is not below the second of the exclusion, as from a fast clock. It has the same bytes as a later message from a correct clock.
-- An exported removal of an admin marks every message of the users whom that admin had added unseen. The grant was saved before the removal, or an accomplice got it afterwards; the events are the
-  same. Their times could divide these messages too, at one evaluation of the group per exclusion and author, which the excluded admin can multiply. I did not build that.
+**A second look at both clocks.** `exported_removal_marks_no_saved_message_from_a_slow_clock` gives the devices the same kinds of events, in the same order, as the script of the slow clock, but its message was saved before the removal.
+Any rule that passes the script fails that test. These were rejected on paper:
+
+| Rule | Why not |
+|---|---|
+| No exemption for a time below that of the previous message | It hides the saved alarm of a phone whose clock was reset, and misses a clock that was always slow. |
+| Exempt only times after the remover's last sync | A draft has the time at which it was written, and can be saved days later. |
+| Mark what the remover imports after its exclusion | Files carry saved messages too. |
+| Correct the cutoff by the target's measured offset | Stores have no arrival times, and a late draft looks like a slow clock. |
 
 **Tests.** `second_exported_revocation_by_a_removed_user_marks_no_saved_message`, `exported_exclusion_marks_only_what_was_written_after_it`, the simulator's
-`removal_marks_later_messages_while_two_relays_are_down`, and `repro/history/removed_member_is_never_marked_with_two_relays_down`. The expected failure is in `mishaps/open_standing.rs`.
+`removal_marks_later_messages_while_two_relays_are_down`, and `repro/history/removed_member_is_never_marked_with_two_relays_down`. The expected failure is in `mishaps/wrong_clocks.rs`.

@@ -231,9 +231,13 @@ fn user_is_told_that_the_removal_which_it_has_applied_is_void() {
     relay.connect(&mut [&mut alice]);
     admin.remove(group, &mut carol);
     carol.import(admin.export()).unwrap();
-    relay.connect(&mut [&mut carol]);
     assert_eq!(get_membership(&mut carol, group), Membership::Removed);
+    admin.export().into_iter().for_each(|envelope| relay.store(envelope));
     relay.connect(&mut [&mut alice]);
+    // The group's events would show it too.
+    let inbox = carol.get_inbox();
+    carol.deliver(relay.envelopes.iter().filter(|it| it.topic() == inbox).cloned().collect());
+    assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
     relay.connect(&mut [&mut carol]);
     assert_eq!(get_membership(&mut carol, group), Membership::Dropped);
     assert_eq!(list_admin_names(&mut carol, group), ["alice"]);
