@@ -242,6 +242,7 @@ impl Device {
         after: Sequence,
         limit: u32,
     ) -> Result<Vec<FeedEntry>, HoskaError> {
+        self.call(move |engine| engine.check_sequence(after)).await?;
         let mut feed_sequence = self.0.watch_feed();
         feed_sequence.wait_for(|&newest| newest > after).await.map_err(|_| Error::Stopped)?;
         self.read_feed(after, limit).await

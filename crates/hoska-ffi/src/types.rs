@@ -92,6 +92,7 @@ struct GroupSummary {
     is_closed: bool,
     needs_upgrade: bool,
     dropped_count: u64,
+    restored_count: u64,
     unread_count: u64,
     urgent_count: u64,
     has_composition: bool,
@@ -126,6 +127,7 @@ struct QueuedChange {
     user_id: UserId,
     name: String,
     role: Option<Role>,
+    is_removal: bool,
     error: Option<String>,
 }
 

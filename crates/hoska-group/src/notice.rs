@@ -139,6 +139,8 @@ pub enum NoticeItem {
         group: Topic,
         /// The user who was to be added.
         user: UserId,
+        /// The device's clock when it queued the addition, in nanoseconds. It is only compared for equality.
+        call_time: i64,
     },
 }
 

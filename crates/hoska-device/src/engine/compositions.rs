@@ -154,7 +154,11 @@ impl Transaction<'_> {
     }
 
     /// Returns whether the groups are equal, or are direct groups of one pair of users.
-    fn is_same_conversation(&mut self, first: Topic, second: Topic) -> Result<bool, Error> {
+    pub(super) fn is_same_conversation(
+        &mut self,
+        first: Topic,
+        second: Topic,
+    ) -> Result<bool, Error> {
         if first == second {
             return Ok(true);
         }
@@ -292,6 +296,9 @@ impl Transaction<'_> {
         check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
         let destination = group_id.unwrap_or(topic);
+        let destination = self
+            .find_group_of_repeated_send(destination, idempotency_key.as_deref())?
+            .unwrap_or(destination);
         let has_first_message_without_file = location.is_some() || file_ids.is_empty();
         let parts = has_first_message_without_file.then_some(None).into_iter();
         let parts = Vec::from_iter(parts.chain(file_ids.iter().map(Some)));

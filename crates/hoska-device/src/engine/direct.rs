@@ -55,6 +55,27 @@ impl Transaction<'_> {
             .then_some("the other user has left this direct conversation; start a new one"))
     }
 
+    /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
+    /// The group that clients select for a conversation changes when a second one arrives.
+    pub fn find_group_of_repeated_send(
+        &mut self,
+        topic: Topic,
+        idempotency_key: Option<&str>,
+    ) -> Result<Option<Topic>, Error> {
+        let Some(key) = idempotency_key else { return Ok(None) };
+        let query = "SELECT other.topic FROM groups AS own CROSS JOIN groups AS other
+                     WHERE own.topic = ?1 AND own.is_direct AND other.is_direct AND other.topic != ?1";
+        for other in self.gate.query_all(query, [topic.0], |row| row.get(0).map(Topic))? {
+            if self.find_keyed_operation(other, key)?.is_some()
+                && self.find_keyed_operation(topic, key)?.is_none()
+                && self.is_same_conversation(other, topic)?
+            {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+
     /// Both users can create one before either invitation arrives. Both then choose the lowest ID.
     fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
         if peer == self.get_user_id()? {

@@ -285,11 +285,12 @@ impl Engine {
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
-        engine.detect_copy()?;
+        engine.detect_copy(directory)?;
         engine.transact(|transaction| {
             // A full device must open.
             transaction.priority = Priority::Deletion;
             transaction.load_upload_number()?;
+            transaction.queue_migrated_files()?;
             transaction.mark_migrated_urgent_messages()?;
             transaction.load_blocked_groups()?;
             transaction.repeat_all_grant_lookups()?;

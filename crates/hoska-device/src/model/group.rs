@@ -115,6 +115,9 @@ pub struct GroupSummary {
     pub needs_upgrade: bool,
     /// The dropped users about whom this user can decide. It is 0 unless it is an admin of an open group.
     pub dropped_count: u64,
+    /// The sends, additions and removals from a backup or a copy that the user must repeat or discard.
+    #[serde(default)]
+    pub restored_count: u64,
     /// The messages of other users that have not been marked as read, without those that are marked
     /// `after_removal`.
     pub unread_count: u64,
@@ -176,12 +179,15 @@ pub struct DroppedUser {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct QueuedChange {
-    /// The user who is added, or the own user for a leave.
+    /// The user who is added or removed, or the own user for a leave.
     pub user_id: UserId,
     /// That user's name.
     pub name: String,
-    /// The role of an added user. `None` for a leave.
+    /// The role of an added user. `None` for a leave or a removal.
     pub role: Option<Role>,
+    /// Whether it removes another user. Only a restore leaves such a change, which has failed.
+    #[serde(default)]
+    pub is_removal: bool,
     /// Why the change can never be sealed.
     pub error: Option<String>,
 }

@@ -254,3 +254,19 @@ fn direct_conversation_without_its_peer_refuses_sends_and_fails_drafts() {
     assert!(alice.get_texts(group).is_empty());
     assert!(alice.get_operation(queued).unwrap().error.unwrap().contains("has left"));
 }
+
+#[test]
+fn edited_draft_stays_behind_an_addition_that_is_repeated_after_it() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.queue_draft(group, build_message("first"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    let id = alice.queue_draft(group, build_message("for bob"));
+    alice.add_members(group, &[bob.get_contact(), carol.get_contact()], Role::Member).unwrap();
+    let fields = alice.edit_operation(id, None).unwrap().fields;
+    alice.send_composition(group, CompositionSend { fields, ..Default::default() }).unwrap();
+    bob.pull(&mut alice);
+    carol.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["for bob"]);
+    assert!(carol.get_texts(group).is_empty());
+}

@@ -166,3 +166,22 @@ fn backlog_of_one_group_does_not_delay_the_draft_of_another() {
     let states = [other_id, backlog[4099]].map(|id| alice.get_operation(id).unwrap().state);
     assert_eq!(states, [OperationState::Sealed, OperationState::Queued]);
 }
+
+#[test]
+fn idempotency_key_covers_both_groups_of_a_direct_conversation() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let create = |creator: &mut Peer, peer: &mut Peer| {
+        let group =
+            NewGroup { contacts: vec![peer.get_contact()], direct: true, ..NewGroup::default() };
+        creator.create_group(&group).unwrap()
+    };
+    let groups = [
+        create(&mut alice, &mut bob),
+        create(&mut bob, &mut alice),
+        create(&mut alice, &mut carol),
+    ];
+    alice.pull(&mut bob);
+    let message = NewMessage { idempotency_key: Some("key".into()), ..build_message("once") };
+    let ids = groups.map(|group| alice.queue_draft(group, message.clone()));
+    assert!(ids[0] == ids[1] && ids[0] != ids[2], "{ids:?}");
+}

@@ -333,3 +333,110 @@ fn store_that_is_rolled_back_in_place_does_not_seal_a_cancelled_addition() {
     assert_eq!(snapshot.get_member_names(group), ["alice"]);
     assert!(snapshot.get_group(group).unwrap().queued_changes[0].error.is_some());
 }
+
+#[test]
+fn cancellation_fails_only_its_own_user_and_call() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let clock = Box::new(|| UNIX_EPOCH + Duration::from_secs(1));
+    let environment = Environment { clock, ..build_environment("later") };
+    let mut restored =
+        Peer::open_with_environment(alice.restore_backup("restored").close(), environment);
+    for peer in [&mut alice, &mut restored] {
+        peer.queue_draft(group, build_message("draft"));
+        peer.add_members(group, &[bob.get_contact(), carol.get_contact()], Role::Member).unwrap();
+    }
+    let mut snapshot = alice.open_snapshot("snapshot");
+    alice.cancel_addition(group, carol.get_user_id(), false).unwrap();
+    for peer in [&mut snapshot, &mut restored] {
+        peer.deliver(list_uploads(&mut alice));
+        peer.export();
+    }
+    assert_eq!(snapshot.get_member_names(group), ["alice", "bob"]);
+    assert_eq!(restored.get_member_names(group), ["alice", "bob", "carol"]);
+}
+
+#[test]
+fn restored_removal_from_all_groups_fails_visibly() {
+    let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.add_members(group, &[admin.get_contact()], Role::Admin).unwrap();
+    admin.pull(&mut alice);
+    assert_eq!(alice.remove_user(bob.get_user_id()).unwrap(), []);
+    admin.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    for is_repeated in [false, true] {
+        let mut restored = alice.restore_backup("restored");
+        restored.pull(&mut admin);
+        restored.finish_sync(group);
+        let details = restored.get_group(group).unwrap();
+        assert_eq!((details.members.len(), details.summary.restored_count), (3, 1));
+        let change = &details.queued_changes[0];
+        assert!(change.is_removal && change.name == "bob" && change.error.is_some());
+        match is_repeated {
+            true => assert_eq!(restored.remove_user(bob.get_user_id()).unwrap(), [group]),
+            false => restored.cancel_addition(group, bob.get_user_id(), true).unwrap(),
+        }
+        assert_eq!(restored.get_group(group).unwrap().queued_changes, []);
+    }
+}
+
+#[test]
+fn restored_requests_are_counted_until_the_events_of_the_original_arrive() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.queue_draft(group, build_message("draft"));
+    let cancelled = alice.queue_draft(group, build_message("cancelled"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.rename_group(group, "North").unwrap();
+    let mut restored = alice.restore_backup("restored");
+    assert_eq!(restored.get_group_summary(group).unwrap().restored_count, 3);
+    restored.finish_sync(group);
+    assert_eq!(restored.get_group_summary(group).unwrap().restored_count, 3);
+    for peer in [&mut alice, &mut restored] {
+        peer.discard_operation(cancelled).unwrap();
+    }
+    restored.pull(&mut alice);
+    let details = restored.get_group(group).unwrap();
+    assert_eq!(details.summary.restored_count, 0);
+    assert_eq!((details.queued_changes, details.queued_rename), (vec![], None));
+}
+
+#[test]
+fn send_behind_a_queued_leave_is_refused() {
+    let ([_, mut bob, _], group, _) = copy_with_draft();
+    let user_id = bob.get_user_id();
+    bob.remove_member(group, user_id, None).unwrap();
+    let error = bob.send_messages(group, vec![build_message("late")]).unwrap_err();
+    assert!(error.to_string().contains("leave"), "{error}");
+}
+
+#[test]
+fn copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelled_offline() {
+    let ([_, bob, _], group, id) = copy_with_draft();
+    let directory = bob.close();
+    let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let files = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    let mut bob = Peer::open(directory, "restarted");
+    assert_eq!(bob.get_operation(id).unwrap().error, None);
+    bob.discard_operation(id).unwrap();
+    let directory = bob.close();
+    files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    let mut bob = Peer::open(directory, "overwritten");
+    bob.queue_draft(group, build_message("later"));
+    let mut bob = bob.restart("restarted again");
+    bob.finish_sync(group);
+    assert_eq!(bob.get_texts(group), ["later"]);
+    assert_eq!(get_state(&mut bob, id), OperationState::Failed);
+}
+
+#[test]
+fn disk_image_refuses_a_reset_once_it_has_a_message_of_its_original() {
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let group = phone.create_group_with(&mut []);
+    let mut image = phone.open_snapshot("image");
+    phone.send_text(group, "after the image");
+    image.pull(&mut phone);
+    phone.pull(&mut image);
+    image.reset_devices(&recovery_key, &[]).unwrap_err();
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+}

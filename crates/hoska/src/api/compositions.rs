@@ -4,11 +4,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::NoContent;
-use hoska_device::Device;
 use hoska_device::model::{
     Composition, CompositionFields, CompositionFile, CompositionSend, GroupId, MAX_ATTACHMENT_SIZE,
-    NewFile, OperationId,
+    NewFile, OperationId, UserId,
 };
+use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -47,6 +47,24 @@ struct VersionCondition {
     expected_version: Option<String>,
 }
 
+/// A request body whose `excluded_user_ids` may be absent. Only an explicit list replaces the stored
+/// one, or a client that does not know the field would send an edited draft to later joiners.
+#[derive(Deserialize)]
+struct OptionalExclusions<T> {
+    excluded_user_ids: Option<Vec<UserId>>,
+    #[serde(flatten)]
+    rest: T,
+}
+
+fn resolve_exclusions(
+    engine: &mut Engine,
+    group_id: GroupId,
+    excluded_user_ids: Option<Vec<UserId>>,
+) -> Result<Vec<UserId>, hoska_device::Error> {
+    excluded_user_ids
+        .map_or_else(|| Ok(engine.get_composition(group_id)?.fields.excluded_user_ids), Ok)
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_composition, set_composition))
@@ -82,9 +100,11 @@ async fn set_composition(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
     Query(VersionCondition { expected_version }): Query<VersionCondition>,
-    JsonBody(fields): JsonBody<CompositionFields>,
+    JsonBody(body): JsonBody<OptionalExclusions<CompositionFields>>,
 ) -> Result<Json<Composition>, Error> {
     let update = device.call(move |engine| {
+        let excluded_user_ids = resolve_exclusions(engine, group_id, body.excluded_user_ids)?;
+        let fields = CompositionFields { excluded_user_ids, ..body.rest };
         engine.update_composition(group_id, &fields, expected_version.as_deref())
     });
     Ok(Json(update.await?))
@@ -155,12 +175,15 @@ async fn remove_composition_file(
 async fn send_composition(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
-    JsonBody(request): JsonBody<CompositionSend>,
+    JsonBody(body): JsonBody<OptionalExclusions<CompositionSend>>,
 ) -> Result<Json<SentBatch>, Error> {
+    let OptionalExclusions { excluded_user_ids, rest: mut request } = body;
     let destination = request.group_id.unwrap_or(group_id);
-    let (operation_ids, warning) =
-        run_send(&device, destination, move |engine| engine.send_composition(group_id, request))
-            .await?;
+    let send = run_send(&device, destination, move |engine| {
+        request.fields.excluded_user_ids = resolve_exclusions(engine, group_id, excluded_user_ids)?;
+        engine.send_composition(group_id, request)
+    });
+    let (operation_ids, warning) = send.await?;
     Ok(Json(SentBatch { operation_ids, warning }))
 }
 

@@ -48,6 +48,13 @@ fn format_alert(group: &GroupSummary) -> Option<String> {
              {id}`, then run `hoska group readmit` or `hoska group remove`.",
             group.dropped_count
         ))
+    } else if group.restored_count > 0 {
+        Some(format!(
+            "WARNING: {name:?} has messages or membership changes from a backup or a copy that are \
+             NOT GOING OUT: {}. See `hoska outbox {id}` and `hoska group show {id}`, then repeat or \
+             cancel them.",
+            group.restored_count
+        ))
     } else {
         None
     }

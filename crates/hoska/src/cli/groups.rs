@@ -312,8 +312,11 @@ fn format_dropped_user(user: &DroppedUser) -> String {
 }
 
 fn format_queued_change(change: &QueuedChange) -> String {
-    let action =
-        change.role.map_or("leave".to_owned(), |role| format!("add as {}", format_variant(&role)));
+    let action = match change.role {
+        Some(role) => format!("add as {}", format_variant(&role)),
+        None if change.is_removal => "remove".to_owned(),
+        None => "leave".to_owned(),
+    };
     let state = match &change.error {
         Some(error) => format!("FAILED to {action} ({error})"),
         None => format!("will {action} at the next sync or export"),

@@ -62,8 +62,8 @@ impl Transaction<'_> {
                 Some(NoticeItem::CancelledDraft { id, hash }) => {
                     self.receive_draft_cancellation(id, hash)?;
                 }
-                Some(NoticeItem::CancelledAddition { group, user }) => {
-                    self.receive_addition_cancellation(group, user)?;
+                Some(NoticeItem::CancelledAddition { group, user, call_time }) => {
+                    self.receive_addition_cancellation(group, user, call_time)?;
                 }
                 None => return self.hold_for_upgrade(ready.into()),
             },

@@ -22,6 +22,8 @@ use crate::model::{
 const KEYED_ID_CONTEXT: &str = "hoska v1 operation id";
 const RANDOM_ID_CONTEXT: &str = "hoska v1 random operation id";
 const FILE_ID_CONTEXT: &str = "hoska v1 file operation id";
+const FOLLOWS_LEAVE: &str =
+    "the user's leave from the group is queued, and would precede the message";
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 1024;
 
 /// A send as it is stored until it is sealed.
@@ -141,10 +143,13 @@ impl Transaction<'_> {
         sends: Vec<(NewMessage, Option<NewFile>)>,
     ) -> Result<Vec<OperationId>, Error> {
         self.get_signer()?;
+        let first_key = sends.first().and_then(|(message, _)| message.idempotency_key.as_deref());
+        let topic = self.find_group_of_repeated_send(topic, first_key)?.unwrap_or(topic);
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
         let refusal = self.find_send_refusal(topic)?.or(self.find_missing_peer_refusal(topic)?);
+        let refusal = refusal.or(self.has_queued_leave(topic)?.then_some(FOLLOWS_LEAVE));
         let is_urgent = sends.iter().any(|(message, _)| message.urgent);
         let can_seal = self.is_ready_to_seal(topic)?
             && !self.has_outbox_entries(topic)?

@@ -5,6 +5,7 @@
 //! and an admin's leave whether an admin remains. A removal never waits.
 
 use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
 
 use const_format::formatcp;
 use hoska_group::{Contact, DeviceId, NoticeItem, Role, UserId};
@@ -28,10 +29,23 @@ const RESTORED: &str = "the change was restored from a backup; repeat it if it i
 /// A membership change as it is stored until it is sealed.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum QueuedChange {
-    Grant { contacts: Vec<Contact>, role: Role },
+    Grant {
+        contacts: Vec<Contact>,
+        role: Role,
+    },
     Leave,
-    Readmission { contacts: Vec<Contact>, role: Role },
-    Rename { name: String },
+    Readmission {
+        contacts: Vec<Contact>,
+        role: Role,
+    },
+    Rename {
+        name: String,
+    },
+    /// The part of a restored removal from all groups that was not made. It always has an error.
+    RestoredRemoval {
+        user: UserId,
+        name: String,
+    },
 }
 
 impl QueuedChange {
@@ -40,7 +54,7 @@ impl QueuedChange {
             Self::Grant { contacts, role } | Self::Readmission { contacts, role } => {
                 Some((contacts, *role))
             }
-            Self::Leave | Self::Rename { .. } => None,
+            Self::Leave | Self::Rename { .. } | Self::RestoredRemoval { .. } => None,
         }
     }
 }
@@ -55,6 +69,7 @@ struct QueueEntry {
     heads: Vec<EventId>,
     /// Why it can never be sealed.
     error: Option<String>,
+    call_time: i64,
 }
 
 impl Engine {
@@ -95,27 +110,79 @@ impl Transaction<'_> {
         self.update_invitee_inboxes(topic)
     }
 
-    /// Lists the group's queued and failed changes for each user, oldest first.
-    pub fn describe_queued_changes(&self, topic: Topic) -> Result<Vec<model::QueuedChange>, Error> {
+    /// Lists the group's queued and failed changes for each user, oldest first. It omits the restored
+    /// ones that have been made since.
+    pub fn describe_queued_changes(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Vec<model::QueuedChange>, Error> {
         let mut changes = Vec::new();
         for QueueEntry { change, error, .. } in self.list_queued_changes(topic)? {
             let (contacts, role) = match change {
-                QueuedChange::Grant { contacts, role }
-                | QueuedChange::Readmission { contacts, role } => (contacts, Some(role.into())),
+                QueuedChange::Grant { mut contacts, role }
+                | QueuedChange::Readmission { mut contacts, role } => {
+                    if error.as_deref() == Some(RESTORED) {
+                        let group = self.get_joined_group(topic)?;
+                        contacts.retain(|contact| {
+                            let member =
+                                group.get_current_view().find_member(contact.log.user_id());
+                            member.is_none_or(|member| member.role < role)
+                        });
+                    }
+                    (contacts, Some(role.into()))
+                }
                 QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
-                QueuedChange::Rename { .. } => continue,
+                QueuedChange::RestoredRemoval { user, name }
+                    if self.is_granted_in(topic, user)? =>
+                {
+                    changes.push(model::QueuedChange {
+                        user_id: user,
+                        name,
+                        role: None,
+                        is_removal: true,
+                        error,
+                    });
+                    continue;
+                }
+                QueuedChange::Rename { .. } | QueuedChange::RestoredRemoval { .. } => continue,
             };
             changes.extend(contacts.into_iter().map(|Contact { name, log }| model::QueuedChange {
                 user_id: log.user_id(),
                 name,
                 role,
+                is_removal: false,
                 error: error.clone(),
             }));
         }
         Ok(changes)
     }
 
-    /// Lists the users whom the changes behind the queued send `id` add, and this user for a leave.
+    /// Counts the users in the group's additions and removals that a restore has failed.
+    pub(super) fn count_restored_changes(&mut self, topic: Topic) -> Result<u64, Error> {
+        let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND error = ?";
+        if !self.gate.has_row(query, (topic.0, RESTORED))? {
+            return Ok(0);
+        }
+        let changes = self.describe_queued_changes(topic)?;
+        Ok(changes.iter().filter(|it| it.error.as_deref() == Some(RESTORED)).count() as u64)
+    }
+
+    /// Shows a failed removal if `user` is a member of the group and this user is its admin.
+    pub(super) fn fail_restored_removal(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<(), Error> {
+        let group = self.get_joined_group(topic)?;
+        let view = group.get_current_view();
+        let is_admin =
+            view.find_member(self.get_user_id()?).is_some_and(|own| own.role == Role::Admin);
+        let Some(member) = view.find_member(user).filter(|_| is_admin) else { return Ok(()) };
+        let change = QueuedChange::RestoredRemoval { user, name: member.name.to_string() };
+        self.insert_change(topic, &change, Some(RESTORED))
+    }
+
+    /// Lists the users whom only changes behind the queued send `id` add, and this user for a leave.
     pub fn list_later_users(
         &mut self,
         topic: Topic,
@@ -125,20 +192,22 @@ impl Transaction<'_> {
         let position: Option<i64> = self.gate.query_optional(query, [id.0], |row| row.get(0))?;
         let (own_user, mut users) = (self.get_user_id()?, Vec::new());
         let group = self.get_joined_group(topic)?;
-        for entry in self.list_queued_changes(topic)? {
-            if entry.error.is_some() || position.is_none_or(|it| entry.after_operation < it) {
-                continue;
-            }
-            match entry.change {
-                QueuedChange::Grant { contacts, .. }
-                | QueuedChange::Readmission { contacts, .. } => users.extend(
-                    (contacts.iter().map(|contact| contact.log.user_id()))
-                        .filter(|&user| group.get_current_view().find_member(user).is_none()),
-                ),
-                QueuedChange::Leave => users.push(own_user),
-                QueuedChange::Rename { .. } => {}
+        let Some(position) = position else { return Ok(users) };
+        let mut readers =
+            BTreeSet::from_iter(group.get_current_view().members.iter().map(|it| it.user));
+        for mut entry in
+            self.list_queued_changes(topic)?.into_iter().filter(|it| it.error.is_none())
+        {
+            let is_later = entry.after_operation >= position;
+            if let Some((contacts, _)) = entry.change.edit_grant() {
+                let granted_users = contacts.iter().map(|contact| contact.log.user_id());
+                if is_later { users.extend(granted_users) } else { readers.extend(granted_users) }
+            } else if is_later && matches!(entry.change, QueuedChange::Leave) {
+                readers.remove(&own_user);
+                users.push(own_user);
             }
         }
+        users.retain(|user| !readers.contains(user));
         Ok(users)
     }
 
@@ -156,7 +225,7 @@ impl Transaction<'_> {
                 contacts.iter().any(|contact| users.contains(&contact.log.user_id()))
             }
             QueuedChange::Leave => users.contains(&own_user),
-            QueuedChange::Rename { .. } => false,
+            QueuedChange::Rename { .. } | QueuedChange::RestoredRemoval { .. } => false,
         };
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(first) = entries.find(|entry| entry.error.is_none() && has_user(entry)) else {
@@ -204,32 +273,41 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Fails the queued grants of `user`, which another copy of this store has cancelled.
+    /// Fails the queued grant of `user` from `call_time`, which another copy of this store has
+    /// cancelled. The other users of that call stay queued.
     pub fn receive_addition_cancellation(
         &mut self,
         topic: Topic,
         user: UserId,
+        call_time: i64,
     ) -> Result<(), Error> {
-        for QueueEntry { position, mut change, error, .. } in self.list_queued_changes(topic)? {
-            let Some((contacts, _)) = change.edit_grant() else { continue };
-            if error.is_none() && contacts.iter().any(|contact| contact.log.user_id() == user) {
-                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
-                self.gate.execute(update, (WAS_CANCELLED, position))?;
-                self.update_invitee_inboxes(topic)?;
+        let entries = self.list_queued_changes(topic)?.into_iter();
+        for mut entry in entries.filter(|it| it.error.is_none() && it.call_time == call_time) {
+            let Some((contacts, role)) = entry.change.edit_grant() else { continue };
+            let cancelled = Vec::from_iter(contacts.extract_if(.., |it| it.log.user_id() == user));
+            if cancelled.is_empty() {
+                continue;
             }
+            match contacts.is_empty() {
+                true => self.delete_queued_change(entry.position)?,
+                false => self.replace_change(entry.position, &entry.change)?,
+            }
+            let failed = QueuedChange::Grant { contacts: cancelled, role };
+            self.insert_change(topic, &failed, Some(WAS_CANCELLED))?;
+            self.update_invitee_inboxes(topic)?;
         }
         Ok(())
     }
 
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
-        let query = "SELECT position, after_operation, change, heads, error FROM queued_changes
-                     WHERE topic = ? ORDER BY position";
+        let query = "SELECT position, after_operation, change, heads, error, call_time
+                     FROM queued_changes WHERE topic = ? ORDER BY position";
         let rows = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
-        let parse =
-            |(position, after_operation, change, heads, error): (_, _, Vec<u8>, Vec<u8>, _)| {
-                let (change, heads) = (decode(&change)?, decode(&heads)?);
-                Ok(QueueEntry { position, after_operation, change, heads, error })
-            };
+        let parse = |row: (_, _, Vec<u8>, Vec<u8>, _, _)| {
+            let (position, after_operation, change, heads, error, call_time) = row;
+            let (change, heads) = (decode(&change)?, decode(&heads)?);
+            Ok(QueueEntry { position, after_operation, change, heads, error, call_time })
+        };
         rows.into_iter().map(parse).collect()
     }
 
@@ -354,8 +432,8 @@ impl Transaction<'_> {
                 self.replace_change(entry.position, &change)?;
             } else {
                 self.replace_change(entry.position, &entry.change)?;
-                let insert =
-                    "INSERT INTO queued_changes SELECT NULL, topic, after_operation, ?, heads, NULL
+                let insert = "INSERT INTO queued_changes
+                              SELECT NULL, topic, after_operation, ?, heads, NULL, call_time
                               FROM queued_changes WHERE position = ?";
                 self.gate.execute(insert, (codec::encode(&change), entry.position))?;
             }
@@ -394,8 +472,8 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Takes `user` out of the queued grants, or only out of the failed ones. Returns whether it was
-    /// in any.
+    /// Takes `user` out of the queued grants, or only out of the failed ones, and discards its failed
+    /// removal. Returns whether it was in any.
     pub(super) fn cancel_queued_grants(
         &mut self,
         topic: Topic,
@@ -404,6 +482,11 @@ impl Transaction<'_> {
     ) -> Result<bool, Error> {
         let mut has_cancelled = false;
         for mut entry in self.list_queued_changes(topic)? {
+            if matches!(entry.change, QueuedChange::RestoredRemoval { user: target, .. } if target == user)
+            {
+                self.delete_queued_change(entry.position)?;
+                has_cancelled = true;
+            }
             let Some((contacts, _)) = entry.change.edit_grant() else { continue };
             let is_target = |contact: &mut Contact| contact.log.user_id() == user;
             if only_failed && entry.error.is_none()
@@ -413,7 +496,12 @@ impl Transaction<'_> {
             }
             has_cancelled = true;
             if entry.error.is_none() {
-                self.publish_cancellation(&NoticeItem::CancelledAddition { group: topic, user })?;
+                let item = NoticeItem::CancelledAddition {
+                    group: topic,
+                    user,
+                    call_time: entry.call_time,
+                };
+                self.publish_cancellation(&item)?;
             }
             if contacts.is_empty() {
                 self.delete_queued_change(entry.position)?;
@@ -436,9 +524,11 @@ impl Transaction<'_> {
         let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
         let insert = formatcp!(
             "INSERT INTO queued_changes VALUES (NULL, ?1,
-             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, ?3, ?4)"
+             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, ?3, ?4, ?5)"
         );
-        self.gate.execute(insert, (topic.0, codec::encode(change), heads, error))?;
+        let now = (self.memory.environment.clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let call_time = now.as_nanos() as i64;
+        self.gate.execute(insert, (topic.0, codec::encode(change), heads, error, call_time))?;
         Ok(())
     }
 

@@ -16,6 +16,9 @@ impl Engine {
                 return Err(Error::from_argument("user_id", "it is the caller's own"));
             }
             transaction.gate.execute("DELETE FROM queued_removals WHERE user = ?", [user_id.0])?;
+            transaction
+                .gate
+                .execute("DELETE FROM restored_removals WHERE user = ?", [user_id.0])?;
             let (mut group_ids, mut granted_topics) = (Vec::new(), Vec::new());
             for topic in transaction.list_live_groups()? {
                 let is_granted = transaction.is_granted_in(topic, user_id)?;
@@ -56,6 +59,13 @@ impl Transaction<'_> {
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
+    /// Makes the pending removals fail in each group that a sync shows to have their user. The original
+    /// may have finished them, and added the user again. Call it on a store that was just restored.
+    pub fn record_restored_removals(&mut self) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO restored_removals SELECT user FROM queued_removals WHERE NOT is_done";
+        Ok(self.gate.execute(insert, []).map(drop)?)
+    }
+
     /// Makes the queued removals of a group, if that is synced and has this device.
     pub(super) fn run_queued_removals(&mut self, topic: Topic) -> Result<(), Error> {
         if !self.has_queued_removals(topic)? || !self.is_live_in(topic)? {
@@ -65,7 +75,12 @@ impl Transaction<'_> {
         let is_current = self.has_current_view(topic)?;
         let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done";
         for user in self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))? {
-            if self.try_remove_member(topic, user)? {
+            if self.gate.has_row("SELECT 1 FROM restored_removals WHERE user = ?", [user.0])? {
+                if is_current || self.is_granted_in(topic, user)? {
+                    self.cancel_queued_removal(topic, user)?;
+                    self.fail_restored_removal(topic, user)?;
+                }
+            } else if self.try_remove_member(topic, user)? {
                 let replace = "REPLACE INTO queued_removals VALUES (?, ?, 1, 1)";
                 self.gate.execute(replace, (topic.0, user.0))?;
             } else if is_current {

@@ -5,7 +5,7 @@
 //! message if that arrives. The others fail once their group is synced,
 //! and keep their content for the user.
 //!
-//! A store that is rolled back in place looks like a restarted one. A cancellation therefore leaves
+//! A store that a snapshot has rolled back looks like a restarted one. A cancellation therefore leaves
 //! a notice in the device's own inbox, which is synced before a draft is sealed.
 
 use std::time::Duration;
@@ -18,7 +18,9 @@ use super::Draft;
 use crate::Error;
 use crate::engine::store::decode;
 use crate::engine::store::draft_identity::DraftIdentity;
-use crate::engine::store::operations::{FAILED, IS_QUEUED, IS_RESTORED, QUEUED, RESTORED};
+use crate::engine::store::operations::{
+    FAILED, IS_QUEUED, IS_RESTORED, IS_UNSAVED, QUEUED, RESTORED,
+};
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
@@ -49,6 +51,17 @@ impl Transaction<'_> {
         Ok(self.gate.execute(update, []).map(drop)?)
     }
 
+    /// Counts the group's restored drafts, additions and removals that await the user's decision.
+    pub fn count_restored_requests(&mut self, topic: Topic) -> Result<u64, Error> {
+        let query = formatcp!(
+            "SELECT count(*) FROM operations WHERE topic = ? AND {IS_UNSAVED}
+             AND state IN ({RESTORED}, {FAILED}) AND (state = {RESTORED} OR instr(error, ?) = 1)"
+        );
+        let draft_count: Option<u64> =
+            self.gate.query_optional(query, (topic.0, MAY_BE_SENT), |row| row.get(0))?;
+        Ok(draft_count.unwrap_or(0) + self.count_restored_changes(topic)?)
+    }
+
     /// Fails if a leave would overtake a restored draft that is still shown as queued.
     pub(super) fn check_no_restored_drafts(&self, topic: Topic) -> Result<(), Error> {
         let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_RESTORED}");
@@ -60,6 +73,8 @@ impl Transaction<'_> {
 
     /// Handles an authentic `message` of this device that another copy of its store has sealed.
     pub fn receive_own_message(&mut self, topic: Topic, message: &Message) -> Result<(), Error> {
+        // A disk image looks like its original, which a reset here would keep.
+        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1)", [])?;
         let Some(id) = message.operation_id else { return Ok(()) };
         let query = "SELECT position, draft FROM operations
                      WHERE (id = ?1 OR message_id = ?1) AND topic = ?2 AND draft IS NOT NULL";

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_group::rebuild_wraps;
+use hoska_group::{Content, rebuild_wraps};
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic, codec};
@@ -40,6 +40,34 @@ impl Transaction<'_> {
             )?;
             self.memory.last_upload_number =
                 self.memory.last_upload_number.max(number.unwrap_or(0));
+        }
+        Ok(())
+    }
+
+    /// Queues the events of unsaved files whose receipts an earlier version has not kept. Without
+    /// them, nothing shows that two relays have the whole file.
+    pub fn queue_migrated_files(&mut self) -> Result<(), Error> {
+        let query = "SELECT position, topic, event_id FROM migrated_operations CROSS JOIN operations USING (position)";
+        let rows: Vec<(i64, _, _)> = self.gate.query_all(query, [], |row| row.try_into())?;
+        for (operation, topic, id) in rows {
+            self.gate.execute("DELETE FROM migrated_operations WHERE position = ?", [operation])?;
+            // A damaged event must not keep the store from opening.
+            let message = match self.find_message(Topic(topic), EventId(id)) {
+                Err(Error::DamagedEvent(_)) => None,
+                result => result?,
+            };
+            let Some(Content::Attachment(manifest)) = message.map(|it| it.body.content) else {
+                continue;
+            };
+            for id in manifest.chunks.into_iter().chain([EventId(id)]) {
+                let query = "SELECT 1 FROM uploads WHERE id = ? AND +operation = ?";
+                if !self.gate.has_row(query, (id.0, operation))?
+                    && let Some(payload) = self.gate.find_payload(id)?
+                    && let Some(envelope) = parse_intact(id, payload).filter(|it| !it.is_pruned())
+                {
+                    self.queue_own_upload(&envelope, Some(operation))?;
+                }
+            }
         }
         Ok(())
     }

@@ -77,6 +77,9 @@ impl Engine {
             });
             let blockers = transaction.list_blockers(group_id)?.into_iter();
             let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
+            // The original of a restored store may have made a rename that has failed here.
+            let queued_rename = (transaction.find_queued_rename(group_id)?.map(|(_, it)| it))
+                .filter(|rename| rename.error.is_none() || rename.name != summary.name);
             Ok(GroupDetails {
                 summary,
                 predecessor: group.info().predecessor,
@@ -84,7 +87,7 @@ impl Engine {
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
-                queued_rename: transaction.find_queued_rename(group_id)?.map(|(_, it)| it),
+                queued_rename,
                 blocked_by: blocked_by.into_iter().collect(),
             })
         })
@@ -145,6 +148,7 @@ impl Transaction<'_> {
             (self.is_closed(topic)?, self.find_blocker(topic)? == Some(Blocker::Unsupported));
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, self.has_composition(topic)?);
+        let restored_count = self.count_restored_requests(topic)?;
         let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,
                      dropped_count FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
@@ -159,6 +163,7 @@ impl Transaction<'_> {
                 is_closed,
                 needs_upgrade,
                 dropped_count: if membership == Membership::Member { dropped_count } else { 0 },
+                restored_count,
                 unread_count,
                 urgent_count,
                 has_composition,

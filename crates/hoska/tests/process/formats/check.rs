@@ -93,6 +93,9 @@ fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
         let groups = actual["groups"].as_array_mut().unwrap().iter_mut();
         let operations = groups.flat_map(|group| group["unsaved"].as_array_mut().unwrap());
         operations.filter(|it| it["error"] == error).for_each(|it| it["error"] = Value::Null);
+        let mut groups = actual["groups"].as_array_mut().unwrap().iter_mut();
+        let group = groups.find(|it| it["details"]["group_id"] == group_id.to_string()).unwrap();
+        assert_eq!(std::mem::replace(&mut group["details"]["restored_count"], 0.into()), 1);
     }
     assert_includes(&actual, store, "store");
     assert_eq!(device.list_texts(group_id), [&TEXTS[1..RELAYED_COUNT], &["sealed"]].concat());

@@ -21,6 +21,7 @@
  * @property {boolean} is_closed
  * @property {boolean} needs_upgrade
  * @property {number} dropped_count Zero unless the user is an admin.
+ * @property {number} restored_count
  * @property {number} unread_count
  * @property {number} last_sequence
  * @property {number} urgent_count
@@ -29,7 +30,7 @@
 
 /** @typedef {{user_id: string, name: string, role: "member" | "admin", contact: string}} Member */
 /** @typedef {Omit<Member, "contact"> & {added_by_user_id: string, added_by_name: string, added_by_device_id: string}} DroppedUser */
-/** @typedef {{user_id: string, name: string, role: Member["role"] | null, error: string | null}} QueuedChange */
+/** @typedef {{user_id: string, name: string, role: Member["role"] | null, is_removal: boolean, error: string | null}} QueuedChange */
 /** @typedef {{name: string, error: string | null}} QueuedRename */
 /** @typedef {{members: Member[], missed_count: number, dropped_users: DroppedUser[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */

@@ -109,7 +109,10 @@ function createTransferSection(store, runInDialog) {
         "The browser saves it. Copy it to the stick, and eject that before you pull it.";
       const title = `Exported ${formatSize(events.size)}`;
       const groups = store.conversations.flatMap((conversation) => conversation.groups);
-      if (groups.some((it) => !it.is_closed && (it.membership === "dropped" || it.needs_upgrade))) {
+      const isIncomplete = groups
+        .filter((it) => !it.is_closed)
+        .some((it) => it.membership === "dropped" || it.needs_upgrade || it.restored_count > 0);
+      if (isIncomplete) {
         const remark = "It lacks your queued messages where they are not going out.";
         return { key, tone: "warning", title, detail: `${remark} ${detail}` };
       }

@@ -129,10 +129,10 @@ export class PendingMembers {
   }
 
   /** @param {QueuedRow} row */
-  #renderQueued({ user_id, name, role, error }) {
+  #renderQueued({ user_id, name, role, is_removal, error }) {
     const [pending, failed] = role
       ? [`Will be added as ${role} after the next sync or export`, "Was not added"]
-      : ["Will leave after the next sync or export", "Has not left"];
+      : ["Will leave after the next sync or export", is_removal ? "Was not removed" : "Has not left"];
     const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {
       try {
@@ -149,7 +149,7 @@ export class PendingMembers {
       { className: "list-row is-wrapping" },
       createAvatar(user_id, name),
       createLines(createText("", name), detail),
-      role &&
+      (role || is_removal) &&
         createButton(error ? "Discard" : "Do not add", cancel, {
           className: "link-button is-destructive",
         }),

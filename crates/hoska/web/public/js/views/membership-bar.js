@@ -27,6 +27,11 @@ const ALERTS = {
     title: "People were dropped from ",
     detail: "They cannot read or send until an admin readmits them.",
   },
+  restored: {
+    isRaised: (/** @type {GroupSummary} */ group) => group.restored_count > 0,
+    title: "Messages or member changes from a backup are not going out in ",
+    detail: "Check its messages and members, then repeat or discard them.",
+  },
 };
 
 export class MembershipBar {
@@ -60,7 +65,7 @@ export class MembershipBar {
       createText("", name),
       otherCount > 0 && ` and ${formatCount(otherCount, "other conversation")}`,
     );
-    const needsDecision = key === "readmission";
+    const needsDecision = key === "readmission" || key === "restored";
     return createBox(
       `notice tone-${needsDecision ? "warning" : "danger"}`,
       createIcon("alert"),

@@ -37,10 +37,21 @@ ALTER TABLE restored_outboxes DROP COLUMN change_count;
 UPDATE operations SET state = -1
 WHERE state < 3 AND state = 0 AND topic IN (SELECT topic FROM restored_outboxes);
 
--- The file in which this store was last opened; see backup/copies.rs.
-CREATE TABLE store_file (inode INTEGER, created_ns INTEGER) STRICT;
-INSERT INTO store_file VALUES (NULL, NULL);
+-- The file in which this store was last opened, and how often it was opened; see backup/copies.rs.
+CREATE TABLE store_file (inode INTEGER, created_ns INTEGER, open_count INTEGER NOT NULL) STRICT;
+INSERT INTO store_file VALUES (NULL, NULL, 0);
 
 -- For each restore, the skipped sequences that only another restored store can have assigned. New
 -- feed entries start at the highest range_end.
 CREATE TABLE foreign_sequences (range_start INTEGER NOT NULL, range_end INTEGER NOT NULL) STRICT;
+
+-- The wall clock at the call, in nanoseconds. It tells a cancelled addition from a later one.
+ALTER TABLE queued_changes ADD COLUMN call_time INTEGER NOT NULL DEFAULT 0;
+
+-- The users whose rows in queued_removals are from a backup or a copy. Those rows remove nobody.
+CREATE TABLE restored_removals (user BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- The sealed operations of an earlier version, which has deleted each upload at its second receipt.
+-- Opening the store queues those uploads again.
+CREATE TABLE migrated_operations (position INTEGER PRIMARY KEY) STRICT;
+INSERT INTO migrated_operations SELECT position FROM operations WHERE state < 3 AND state = 1;
