@@ -112,7 +112,7 @@ pub enum NoticeItem {
     SiblingSecrets { log: Log, secrets: Vec<Key> },
     Grant { _group: Id, _agreement_key: Key, _invited: Vec<Id> },
     CancelledDraft { _id: [u8; 16], _hash: Id },
-    CancelledAddition { _group: Id, _user: Id },
+    CancelledAddition { _group: Id, _user: Id, _call_time: i64 },
 }
 
 #[derive(Clone, Debug, Deserialize)]
