@@ -63,6 +63,10 @@ async def run_bot(data_directory: Path) -> None:
     print("Invite this contact:", (await device.get_identity()).contact, flush=True)
     position_file = data_directory / POSITION_FILE
     position = load_position(position_file)
+    try:
+        await device.read_feed(position, 1)
+    except hoska.HoskaError.InvalidArgument:  # type: ignore[attr-defined]
+        position = 0  # It is from another restored copy of the store.
     unanswered: list[hoska.FeedEntry] = []
     while True:
         timeout = RETRY_INTERVAL_SECONDS if unanswered else None

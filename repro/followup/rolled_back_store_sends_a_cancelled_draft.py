@@ -10,7 +10,9 @@ from support import Environment, Network, poll_until, run_script
 CANCELLED_TEXT, KEPT_TEXT = "patient list, written in the wrong group", "pump is repaired"
 
 
-def check_rollback(environment: Environment, is_control: bool) -> str | None:
+def check_rollback(
+    environment: Environment, is_control: bool, is_offline: bool = False
+) -> str | None:
     network = Network(environment).start()
     phone, member = (network.create_device(name).start() for name in ("phone", "member"))
     group_id = phone.create_group("Water", [member])
@@ -19,13 +21,13 @@ def check_rollback(environment: Environment, is_control: bool) -> str | None:
     phone.stop()
     operation_id = phone.start(offline=True).send_message(group_id, CANCELLED_TEXT)
     phone.stop()
-    snapshot = {path: path.read_bytes() for path in phone.data_directory.glob("*.db*")}
+    snapshot = {path: path.read_bytes() for path in phone.data_directory.iterdir()}
     phone.run("cancel", operation_id)
-    phone.start()
+    phone.start(offline=is_offline)
     time.sleep(3)
     phone.stop()
     if not is_control:
-        for path in set(phone.data_directory.glob("*.db*")) - set(snapshot):
+        for path in set(phone.data_directory.iterdir()) - set(snapshot):
             path.unlink()
         for path, content in snapshot.items():
             path.write_bytes(content)

@@ -1,38 +1,40 @@
 """A store of release 0.1.0, which has no reserve, must open on a full disk after the upgrade."""
 
+import json
+import shutil
 from contextlib import suppress
 
 from support import (
+    FIXTURE_DIRECTORY,
     Environment,
-    Network,
     ResizableDisk,
+    UpgradableDevice,
     enter_mount_namespace,
-    get_binary,
     require,
     run_script,
 )
 
+TEXT = "after the revocation"
+
 
 def check_upgrade(environment: Environment, is_control: bool) -> str | None:
-    network = Network(environment, binary=get_binary("HOSKA_V1_BINARY"))
+    group_id = json.loads((FIXTURE_DIRECTORY / "v1/expected.json").read_bytes())["group_id"]
     disk_path = environment.allocate_path("disk")
     with ResizableDisk(disk_path, 32):
-        device = network.create_device("phone")
-        device.data_directory = disk_path / "phone"
-        device.run("init", "--network", network.issue_credential("second"), "--name", "Amina")
-        network.start()
-        group_id = device.start().create_group("Water", [])
-        device.wait_until_saved(device.send_message(group_id, "first"))
-        device.stop()
+        device = UpgradableDevice(environment, "phone", environment.binary)
+        # A backup of that release is a closed store.
+        device.data_directory = shutil.copytree(
+            FIXTURE_DIRECTORY / "v1/backup", disk_path / "phone"
+        )
         with suppress(OSError), (disk_path / "photos").open("wb", buffering=0) as file:
             for _ in range(0 if is_control else 10_000):
                 file.write(bytes(4096))
-        device.binary = environment.binary
-        result = device.run("read", "Water", check=False)
+        result = device.run("read", group_id, check=False)
         (disk_path / "photos").unlink()
-        require("first" in device.run("read", "Water").stdout, "the store has lost its message")
-        if "first" in result.stdout:
+        require(TEXT in device.run("read", group_id).stdout, "the store has lost its message")
+        if TEXT in result.stdout:
             return None
+        require("full" in result.stderr, f"the error does not name its cause: {result.stderr}")
         return f"expected: the message; got: {result.stderr.strip()}"
 
 
