@@ -22,3 +22,4 @@ stacks. Data between the samples of a fragmented MP4 is not examined.
 
 **Tests.** Seven tests in `tests/photos/main.rs`; `repro/clients/edited_tiff_*`, `quicktime_video_*` and
 `dashcam_position_*`.
+The expected failure `clients/document_keeps_its_position` shows a photo inside a document.

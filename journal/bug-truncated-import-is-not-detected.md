@@ -6,3 +6,5 @@ It was known. An export of 0.1.0 that is cut at a line end has the same bytes as
 `is_verified: false`. Likewise, `import_events` of the bindings takes any part of an export, and cannot tell a part from a truncated whole. `start_import` checks a file.
 
 `import_events` now fails for an export of another network, as `Import.finish` does. Test: `test_lines_of_another_network_are_reported` of the bindings.
+
+The expected failure is `operator/truncated_export_of_the_first_release_is_imported`. Refusing every such file would lose the events of the whole ones.

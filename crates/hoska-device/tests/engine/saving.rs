@@ -188,3 +188,28 @@ fn download_does_not_use_the_reserve_of_a_full_device() {
     let error = bob.read_attachment(group, event_id).unwrap_err();
     assert_eq!(error.category(), hoska_device::ErrorCategory::StorageFull);
 }
+
+#[test]
+fn migrated_file_uploads_the_chunks_whose_receipts_were_not_kept() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let file = NewFile {
+        name: "map".into(),
+        media_type: "text/plain".into(),
+        bytes: vec![1; 40_000].into(),
+    };
+    alice.send_file(group, NewMessage::default(), file).unwrap();
+    alice.export();
+    let directory = alice.close();
+    // The state that the migration leaves if the first two chunks had their receipts.
+    let statements = "INSERT INTO migrated_operations SELECT position FROM operations;
+        DELETE FROM uploads WHERE position IN (SELECT position FROM uploads ORDER BY position DESC LIMIT 2 OFFSET 1)";
+    rusqlite::Connection::open(directory.path().join("device.db"))
+        .unwrap()
+        .execute_batch(statements)
+        .unwrap();
+    let mut alice = Peer::open(directory, "upgraded").restart("restarted");
+    let counts = [Class::Message, Class::Bulk]
+        .map(|class| alice.list_uploads(class, 0, 10, usize::MAX).unwrap().len());
+    assert_eq!(counts, [1, 3]);
+}

@@ -132,7 +132,10 @@ export class PendingMembers {
   #renderQueued({ user_id, name, role, is_removal, error }) {
     const [pending, failed] = role
       ? [`Will be added as ${role} after the next sync or export`, "Was not added"]
-      : ["Will leave after the next sync or export", is_removal ? "Was not removed" : "Has not left"];
+      : [
+          "Will leave after the next sync or export",
+          is_removal ? "Was not removed" : "Has not left",
+        ];
     const detail = error ? `${failed}. ${formatError(error)}` : pending;
     const cancel = async () => {
       try {
