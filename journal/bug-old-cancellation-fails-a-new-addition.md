@@ -1,11 +1,12 @@
-# An addition after a restore fails by an old cancellation
+# An old cancellation failed an addition that was made after a restore
 
-No row, rank 3. Status: open, not attempted.
+No row, rank 3. Status: fixed. Found by an independent tester (a model) of queued grants and restores.
 
-**Found by** an independent tester (a model) of queued grants and restores.
+**Cause.** The notice of a cancellation named only the group and the user, and failed every queued change with that user, for all its contacts.
 
-**How it showed.** A restored admin added two users before its first connection. Both additions failed visibly, because the original had once cancelled an addition of the first.
+**Fix.** A queued change has the clock's value at its call, in nanoseconds, and the notice repeats it. Only that user of that call fails. The value is only compared for
+equality, so a wrong clock can at worst fail a later addition visibly.
 
-**Cause.** The notice `CancelledAddition`, which protects stores that are rolled back in place, names only the group and the user. It should name the queued change.
+**Cost.** Up to 10 bytes per notice.
 
-**Test.** `repro/membership/restored_addition_fails_by_an_old_cancellation` is expected to fail.
+**Tests.** `restores::cancellation_fails_only_its_own_user_and_call`, and the script `membership/restored_addition_fails_by_an_old_cancellation`.
