@@ -142,6 +142,15 @@ pub enum NoticeItem {
         /// The device's clock when it queued the addition, in nanoseconds. It is only compared for equality.
         call_time: i64,
     },
+    /// For a sibling, which may have a queued addition: a removal that no event of the group shows.
+    RemovedUser {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// The group, or `None` for all groups.
+        group: Option<Topic>,
+        /// The removed user.
+        user: UserId,
+    },
 }
 
 impl NoticeItem {

@@ -107,6 +107,8 @@ pub struct Engine {
     network: Network,
     memory: Memory,
     workload: Workload,
+    /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
+    user_reviews: lru::LruCache<(crate::model::GroupId, crate::model::UserId), query::UserReview>,
     /// Whether SQLite may write the pages of a transaction before its commit.
     is_spilling: bool,
     /// The number of transactions since one had many new events.
@@ -281,6 +283,7 @@ impl Engine {
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,
             workload: Workload::Live,
+            user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),

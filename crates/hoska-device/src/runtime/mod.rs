@@ -25,7 +25,7 @@ use crate::engine::backup::write_backup;
 use crate::model::{DeviceId, GroupId, NewGroup, Role, Sequence, UserId};
 use crate::replica::LookupOutcomes;
 use crate::sync::{Connectivity, Precondition};
-use crate::{Admission, Engine, Error};
+use crate::{Engine, Error};
 
 /// How a [`Device`] uses the network.
 #[derive(Clone)]
@@ -188,7 +188,8 @@ impl Device {
         role: Role,
     ) -> Result<(), Error> {
         // Verifying the signatures would block the caller's executor.
-        let mut admission = self.call(move |_| Admission::parse(&contacts)).await?;
+        let mut admission =
+            self.call(move |engine| engine.prepare_addition(group_id, &contacts)).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
         self.wait_for_group(group_id).await?;
         self.call(move |engine| engine.admit_members(group_id, &admission, role)).await

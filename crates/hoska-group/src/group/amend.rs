@@ -174,6 +174,12 @@ impl Group {
         self.ledger.has_exclusion_outside(user, role, &self.dag.merge_changes(&heads))
     }
 
+    /// Returns true if the group has a rename outside the pasts of `heads`.
+    pub fn has_rename_outside(&self, heads: &[EventId]) -> bool {
+        let heads = Vec::from_iter(heads.iter().filter_map(|&id| self.dag.find_index(id)));
+        self.ledger.has_rename_outside(&self.dag.merge_changes(&heads))
+    }
+
     /// Lists what a device of `user` should decide about open exclusions at `progress`.
     ///
     /// `distrusted` are the changes that it does not accept: those of which it knows that they were

@@ -224,6 +224,10 @@ impl Ledger {
         })
     }
 
+    pub(crate) fn has_rename_outside(&self, past: &IndexSet) -> bool {
+        self.renames.iter().any(|(change, _)| !past.contains(*change))
+    }
+
     pub(crate) fn get_creator(&self) -> UserId {
         self.changes[CREATE_INDEX].author.user
     }

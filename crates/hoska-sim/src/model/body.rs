@@ -113,6 +113,7 @@ pub enum NoticeItem {
     Grant { _group: Id, _agreement_key: Key, _invited: Vec<Id> },
     CancelledDraft { _id: [u8; 16], _hash: Id },
     CancelledAddition { _group: Id, _user: Id, _call_time: i64 },
+    RemovedUser { _log: Log, _group: Option<Id>, _user: Id },
 }
 
 #[derive(Clone, Debug, Deserialize)]

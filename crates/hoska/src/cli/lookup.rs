@@ -31,7 +31,7 @@ impl Display for Target {
     }
 }
 
-/// Finds a group by its name or ID, or a direct conversation by the name of its other user.
+/// Finds a group by its name, queued name or ID, or a direct conversation by its other user's name.
 ///
 /// Other users choose all of these names, so they are matched together. A namesake without a direct
 /// conversation also makes `query` ambiguous, because the caller may mean that user.
@@ -46,10 +46,9 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
     let (mut direct_groups, mut users, mut matches) = (BTreeMap::new(), Vec::new(), Vec::new());
     let mut candidates = Vec::new();
     for group in groups {
-        let members = match group.is_member {
-            true => client.get_group(group.group_id)?.members,
-            false => Vec::new(),
-        };
+        let details = group.is_member.then(|| client.get_group(group.group_id)).transpose()?;
+        let (members, rename) =
+            details.map(|it| (it.members, it.queued_rename)).unwrap_or_default();
         let (mut group_id, mut description) = (group.group_id, group.name.clone());
         for member in members.into_iter().filter(|member| Some(member.user_id) != own_id) {
             if group.direct {
@@ -60,6 +59,10 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
         }
         if is_id_prefix(query, group.group_id) {
             matches.push((Target::Group(group.group_id), description.clone()));
+        }
+        if let Some(rename) = rename.filter(|rename| rename.error.is_none()) {
+            description = format!("{description}, to be renamed to {}", rename.name);
+            candidates.push(((Target::Group(group_id), description.clone()), rename.name));
         }
         candidates.push(((Target::Group(group_id), description), group.name));
     }

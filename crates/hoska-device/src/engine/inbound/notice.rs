@@ -53,7 +53,10 @@ impl Transaction<'_> {
                 Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {
                     self.receive_sibling_secrets(sender, &log, &secrets)?;
                 }
-                Some(NoticeItem::SiblingSecrets { .. }) => {
+                Some(NoticeItem::RemovedUser { log, group, user }) if is_linked => {
+                    self.receive_sibling_removal(sender, &log, group, user)?;
+                }
+                Some(NoticeItem::SiblingSecrets { .. } | NoticeItem::RemovedUser { .. }) => {
                     return Ok(self.gate.hold(ready, link)?);
                 }
                 Some(NoticeItem::Grant { .. }) => {}

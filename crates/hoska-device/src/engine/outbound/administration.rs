@@ -72,7 +72,8 @@ impl Engine {
     }
 
     /// Promotes `options.successor` or closes the group, and then leaves as in
-    /// [`Self::remove_member`]. If the leave is refused, nothing changes.
+    /// [`Self::remove_member`]. If the leave is refused, nothing changes. A successor replaces that
+    /// of a queued leave.
     pub fn leave_group(&mut self, group_id: GroupId, options: &LeaveOptions) -> Result<(), Error> {
         let recovery_key = options.recovery_key.as_deref().map(parse_recovery_key).transpose()?;
         self.transact(|transaction| {
@@ -92,7 +93,12 @@ impl Engine {
                     let timing =
                         recovery_key.as_ref().map_or(Timing::AfterSync, |_| Timing::Immediate);
                     transaction.cancel_queued_leaves(group_id)?;
+                    transaction.cancel_succession(group_id)?;
+                    let was_queued = transaction.has_queued_promotion(group_id, user_id)?;
                     transaction.set_role(group_id, user_id, Role::Admin, timing)?;
+                    if !was_queued && transaction.has_queued_promotion(group_id, user_id)? {
+                        transaction.mark_succession(group_id)?;
+                    }
                 }
             }
             transaction.request_leave(group_id, recovery_key.as_ref())
@@ -207,6 +213,18 @@ impl Transaction<'_> {
         role: Role,
         timing: Timing,
     ) -> Result<(), Error> {
+        if role == Role::Member && self.has_queued_promotion(topic, user_id)? {
+            self.queue_demotion(topic, user_id)?;
+        }
+        // This call replaces the member's queued grants. Their device updates need not wait.
+        for (contact, _) in self.list_queued_grants(topic)? {
+            if contact.log.user_id() == user_id
+                && self.get_joined_group(topic)?.lacks_log_entries(&contact.log)
+                && self.find_blocker(topic)?.is_none()
+            {
+                self.grant(topic, &Admission::from_contacts(vec![contact]), Role::Member.into())?;
+            }
+        }
         let group = self.get_joined_group(topic)?;
         let member = group.get_current_view().find_member(user_id);
         if member.is_none() && role == Role::Member && self.demote_queued_grants(topic, user_id)? {
@@ -221,7 +239,6 @@ impl Transaction<'_> {
             }
         }
         let member = member.ok_or_else(|| Error::from_unknown_id("member", user_id))?;
-        // This call replaces a queued promotion.
         self.cancel_queued_grants(topic, user_id, false)?;
         if member.role == role.into() {
             return Ok(());
@@ -235,14 +252,22 @@ impl Transaction<'_> {
             return self.admit_members(topic, &admission, role.into(), timing);
         }
         drop(group);
-        if user_id == self.get_user_id()?
-            && self.has_unsealed_work(topic)?
-            && !self.list_queued_grants(topic)?.is_empty()
-        {
-            let reason = "this user's queued additions and promotions need its admin role; \
-                          connect, export or cancel them first";
+        if user_id == self.get_user_id()? && self.has_queued_admin_changes(topic)? {
+            let reason = "this user's queued changes of members, roles or the name need its admin \
+                          role; connect first, or cancel them";
             return Err(Error::NotPermitted(reason.into()));
         }
+        self.seal_demotion(topic, user_id)
+    }
+
+    fn has_queued_admin_changes(&mut self, topic: GroupId) -> Result<bool, Error> {
+        Ok(self.has_queued_removals(topic)?
+            || self.has_unsealed_work(topic)?
+                && (!self.list_queued_grants(topic)?.is_empty()
+                    || self.find_queued_rename(topic)?.is_some_and(|(_, it)| it.error.is_none())))
+    }
+
+    pub(super) fn seal_demotion(&mut self, topic: GroupId, user_id: UserId) -> Result<(), Error> {
         self.get_joined_group(topic)?.check_successor(user_id)?;
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.demote(local, user_id, rng))?;

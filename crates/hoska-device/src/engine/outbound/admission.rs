@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserLog};
+use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserId, UserLog};
 use hoska_wire::Envelope;
 
 use crate::Error;
+use crate::engine::query::UserReview;
 use crate::engine::transaction::Transaction;
 use crate::engine::{Engine, check_length};
 use crate::model::NewGroup;
@@ -20,6 +21,8 @@ pub struct Admission {
     pub lookups: LookupOutcomes,
     /// Whether an admin has chosen to give dropped users the messages that they have missed.
     pub(super) is_readmission: bool,
+    /// The users whom the caller has chosen before a catch-up.
+    pub(in crate::engine) reviews: BTreeMap<UserId, UserReview>,
 }
 
 impl Admission {
@@ -36,8 +39,12 @@ impl Admission {
     }
 
     pub(super) fn from_contacts(contacts: Vec<Contact>) -> Self {
-        let mut admission =
-            Self { contacts: Vec::new(), lookups: LookupOutcomes::new(), is_readmission: false };
+        let mut admission = Self {
+            contacts: Vec::new(),
+            lookups: LookupOutcomes::new(),
+            is_readmission: false,
+            reviews: BTreeMap::new(),
+        };
         contacts.into_iter().for_each(|contact| admission.add_contact(contact));
         admission
     }
@@ -45,6 +52,10 @@ impl Admission {
     /// Returns the lookups that should precede the create or grant.
     pub fn to_precondition(&self) -> Precondition {
         Precondition::Lookups(self.contacts.iter().map(|(_, inbox)| inbox.clone()).collect())
+    }
+
+    pub(in crate::engine) fn iter_contacts(&self) -> impl Iterator<Item = &Contact> {
+        self.contacts.iter().map(|(contact, _)| contact)
     }
 
     pub(super) fn iter_logs(&self) -> impl Iterator<Item = &UserLog> {

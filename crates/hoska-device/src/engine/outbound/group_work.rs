@@ -88,7 +88,8 @@ impl Transaction<'_> {
              (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
              OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
-             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done))
+             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done
+                                                  UNION SELECT topic FROM queued_demotions))
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );
         self.memory
@@ -139,7 +140,7 @@ impl Transaction<'_> {
 
     /// Returns true if the device has caught up with the group, so that a grant or link is judged by
     /// the closures and exclusions that are saved.
-    pub(super) fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
+    pub fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
         Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
             || self.memory.is_synced(topic))
             && self.gate.get_counts().pending == 0

@@ -111,6 +111,7 @@ impl Engine {
             })
         })?;
         self.transact(|transaction| {
+            transaction.check_reviewed_users(group_id, admission)?;
             transaction.admit_members(group_id, admission, role.into(), timing)
         })
     }
@@ -128,11 +129,12 @@ impl Engine {
         recovery_key: Option<&str>,
     ) -> Result<(), Error> {
         let recovery_key = recovery_key.map(parse_recovery_key).transpose()?;
+        self.discard_reviews(user_id);
         self.transact(|transaction| {
             if user_id == transaction.get_user_id()? {
                 transaction.request_leave(group_id, recovery_key.as_ref())
             } else {
-                transaction.remove_member(group_id, user_id)
+                transaction.request_removal(group_id, user_id)
             }
         })
     }
@@ -172,7 +174,6 @@ impl Transaction<'_> {
         drop(group);
         for user in users() {
             self.cancel_queued_grants(topic, user, true)?;
-            self.cancel_queued_removal(topic, user)?;
         }
         let is_checked = users().all(|user| admission.lookups.contains_key(&user));
         let needs_relays = timing == Timing::AfterSync
@@ -257,6 +258,12 @@ impl Transaction<'_> {
         drop(group);
         self.check_restorable(topic, admission)?;
         self.submit_admission(authored, admission)?;
+        for user in admission.iter_logs().map(UserLog::user_id) {
+            self.cancel_queued_removal(topic, user)?;
+            if role == hoska_group::Role::Admin {
+                self.cancel_queued_demotion(topic, user)?;
+            }
+        }
         let group = self.get_joined_group(topic)?;
         let lacks_role = |&user: &UserId| {
             group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
@@ -280,16 +287,20 @@ impl Transaction<'_> {
     pub(super) fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
         let is_granted = self.is_granted_in(topic, user)?;
         if is_granted {
-            self.rotate_before_membership_event(topic)?;
-            self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
-            self.record_exclusion_time(topic, user)?;
-            self.start_local_review(topic)?;
+            self.seal_removal(topic, user)?;
         }
-        if self.cancel_queued_grants(topic, user, false)? || is_granted {
-            Ok(())
-        } else {
-            Err(AuthorError::from(Rejection::NotMember(user)).into())
+        match (is_granted, self.cancel_queued_grants(topic, user, false)?) {
+            (true, _) => Ok(()),
+            (false, true) => self.record_removed_invitee(topic, user),
+            (false, false) => Err(AuthorError::from(Rejection::NotMember(user)).into()),
         }
+    }
+
+    pub(super) fn seal_removal(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+        self.rotate_before_membership_event(topic)?;
+        self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+        self.record_exclusion_time(topic, user)?;
+        self.start_local_review(topic)
     }
 
     pub(super) fn request_leave(

@@ -23,6 +23,9 @@ use crate::{Error, model};
 /// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
+const RENAMED_MEANWHILE: &str =
+    "the group was renamed while this rename was queued; repeat it if it is still intended";
+
 /// The notice of a cancellation may never have left the original.
 const RESTORED: &str = "the change was restored from a backup; repeat it if it is still intended";
 
@@ -69,6 +72,14 @@ struct QueueEntry {
     heads: Vec<EventId>,
     /// Why it can never be sealed.
     error: Option<String>,
+    call_time: i64,
+}
+
+/// One user of a [`QueueEntry`].
+struct QueuedGrant<'a> {
+    user: UserId,
+    role: Role,
+    heads: &'a [EventId],
     call_time: i64,
 }
 
@@ -260,17 +271,12 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
-    /// Fails every queued grant and rename. Call it on a store that was just restored.
+    /// Fails every queued grant and rename, and the leaves behind them, after which they could not be
+    /// repeated. Call it on a store that was just restored.
     pub fn fail_restored_grants(&mut self) -> Result<(), Error> {
-        let query = "SELECT position, change FROM queued_changes WHERE error IS NULL";
-        let rows: Vec<(i64, Vec<u8>)> = self.gate.query_all(query, [], |row| row.try_into())?;
-        for (position, change) in rows {
-            if !matches!(decode(&change)?, QueuedChange::Leave) {
-                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
-                self.gate.execute(update, (RESTORED, position))?;
-            }
-        }
-        Ok(())
+        let update = "UPDATE queued_changes SET error = ?1 WHERE error IS NULL AND topic IN
+                      (SELECT topic FROM queued_changes WHERE error IS NULL AND change != ?2)";
+        Ok(self.gate.execute(update, (RESTORED, codec::encode(&QueuedChange::Leave))).map(drop)?)
     }
 
     /// Fails the queued grant of `user` from `call_time`, which another copy of this store has
@@ -281,22 +287,76 @@ impl Transaction<'_> {
         user: UserId,
         call_time: i64,
     ) -> Result<(), Error> {
-        let entries = self.list_queued_changes(topic)?.into_iter();
-        for mut entry in entries.filter(|it| it.error.is_none() && it.call_time == call_time) {
-            let Some((contacts, role)) = entry.change.edit_grant() else { continue };
-            let cancelled = Vec::from_iter(contacts.extract_if(.., |it| it.log.user_id() == user));
-            if cancelled.is_empty() {
+        let is_cancelled = |grant: QueuedGrant| grant.user == user && grant.call_time == call_time;
+        self.fail_queued_grants(topic, WAS_CANCELLED, is_cancelled).map(drop)
+    }
+
+    /// Fails the queued grants of `user`, whom a sibling has removed. Returns whether it had any.
+    pub(super) fn fail_removed_grants(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<bool, Error> {
+        self.fail_queued_grants(topic, EXCLUDED_MEANWHILE, |grant| grant.user == user)
+    }
+
+    /// Fails the queued grants of users who have been excluded since the call. Returns whether there
+    /// were any.
+    pub(super) fn fail_excluded_grants(&mut self, topic: Topic) -> Result<bool, Error> {
+        let group = self.get_joined_group(topic)?;
+        self.fail_queued_grants(topic, EXCLUDED_MEANWHILE, |grant| {
+            group.has_exclusion_outside(grant.user, grant.role, grant.heads)
+        })
+    }
+
+    /// Makes the queued grants of `user` follow the group's current events. Call
+    /// [`Self::fail_excluded_grants`] before authoring those that were requested earlier.
+    pub(super) fn rebase_queued_grants(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
+        for mut entry in self.list_queued_changes(topic)? {
+            if let Some((contacts, _)) = entry.change.edit_grant()
+                && contacts.iter().any(|contact| contact.log.user_id() == user)
+            {
+                let update = "UPDATE queued_changes SET heads = ? WHERE position = ?";
+                self.gate.execute(update, (&heads, entry.position))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails the grants that `is_selected` returns true for, and returns whether there were any. The
+    /// other users of their calls stay queued.
+    fn fail_queued_grants(
+        &mut self,
+        topic: Topic,
+        error: &str,
+        is_selected: impl Fn(QueuedGrant) -> bool,
+    ) -> Result<bool, Error> {
+        let mut has_failed = false;
+        for entry in self.list_queued_changes(topic)?.into_iter().filter(|it| it.error.is_none()) {
+            let QueueEntry { position, mut change, ref heads, call_time, .. } = entry;
+            let Some((contacts, role)) = change.edit_grant() else { continue };
+            let selected = Vec::from_iter(contacts.extract_if(.., |contact| {
+                is_selected(QueuedGrant { user: contact.log.user_id(), role, heads, call_time })
+            }));
+            if selected.is_empty() {
                 continue;
             }
             match contacts.is_empty() {
-                true => self.delete_queued_change(entry.position)?,
-                false => self.replace_change(entry.position, &entry.change)?,
+                true => self.delete_queued_change(position)?,
+                false => self.replace_change(position, &change)?,
             }
-            let failed = QueuedChange::Grant { contacts: cancelled, role };
-            self.insert_change(topic, &failed, Some(WAS_CANCELLED))?;
+            self.insert_change(
+                topic,
+                &QueuedChange::Grant { contacts: selected, role },
+                Some(error),
+            )?;
+            has_failed = true;
+        }
+        if has_failed {
             self.update_invitee_inboxes(topic)?;
         }
-        Ok(())
+        Ok(has_failed)
     }
 
     fn list_queued_changes(&self, topic: Topic) -> Result<Vec<QueueEntry>, Error> {
@@ -319,6 +379,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
+        // The next change may follow further drafts.
+        if self.fail_excluded_grants(topic)? {
+            return Ok(());
+        }
         let mut entries = self.list_queued_changes(topic)?.into_iter();
         let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
         let QueueEntry { position, mut change, heads, .. } = entry;
@@ -326,18 +390,7 @@ impl Transaction<'_> {
         let is_readmission = matches!(change, QueuedChange::Readmission { .. });
         let result = match change.edit_grant() {
             Some((contacts, role)) => {
-                let is_excluded = |contact: &mut Contact| {
-                    group.has_exclusion_outside(contact.log.user_id(), role, &heads)
-                };
-                let excluded = Vec::from_iter(contacts.extract_if(.., is_excluded));
                 drop(group);
-                if !excluded.is_empty() {
-                    let failed = QueuedChange::Grant { contacts: excluded, role };
-                    self.insert_change(topic, &failed, Some(EXCLUDED_MEANWHILE))?;
-                }
-                if contacts.is_empty() {
-                    return self.delete_queued_change(position);
-                }
                 let mut admission = Admission::from_contacts(contacts.clone());
                 admission.is_readmission = is_readmission;
                 for user in contacts.iter().map(|contact| contact.log.user_id()) {
@@ -345,13 +398,17 @@ impl Transaction<'_> {
                         .lookups
                         .extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
                 }
-                self.replace_change(position, &change)?;
                 self.grant(topic, &admission, role)
             }
             None => {
                 let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
+                let new_name =
+                    group.has_rename_outside(&heads).then(|| group.get_name().to_owned());
                 drop(group);
                 match change {
+                    QueuedChange::Rename { name } if new_name.is_some_and(|it| it != name) => {
+                        return self.fail_change(position, RENAMED_MEANWHILE);
+                    }
                     QueuedChange::Rename { name } => self.rename_group(topic, &name),
                     // The user has left since the call, and has been granted again.
                     _ if was_excluded => Ok(()),
@@ -361,8 +418,7 @@ impl Transaction<'_> {
         };
         match result {
             Err(error) if error.is_refused_by_rules() => {
-                let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
-                Ok(self.gate.execute(update, (error.to_string(), position)).map(drop)?)
+                self.fail_change(position, &error.to_string())
             }
             result => result.and_then(|()| self.delete_queued_change(position)),
         }
@@ -412,7 +468,8 @@ impl Transaction<'_> {
         user: UserId,
     ) -> Result<bool, Error> {
         let mut has_grant = false;
-        for mut entry in self.list_queued_changes(topic)? {
+        // A split changes the positions of the later entries.
+        for mut entry in self.list_queued_changes(topic)?.into_iter().rev() {
             let is_readmission = matches!(entry.change, QueuedChange::Readmission { .. });
             let Some((contacts, role)) =
                 entry.change.edit_grant().filter(|_| entry.error.is_none())
@@ -432,10 +489,7 @@ impl Transaction<'_> {
                 self.replace_change(entry.position, &change)?;
             } else {
                 self.replace_change(entry.position, &entry.change)?;
-                let insert = "INSERT INTO queued_changes
-                              SELECT NULL, topic, after_operation, ?, heads, NULL, call_time
-                              FROM queued_changes WHERE position = ?";
-                self.gate.execute(insert, (codec::encode(&change), entry.position))?;
+                self.insert_change_after(topic, entry.position, &change)?;
             }
         }
         Ok(has_grant)
@@ -470,6 +524,25 @@ impl Transaction<'_> {
         let delete = "DELETE FROM queued_changes WHERE topic = ? AND change = ?";
         self.gate.execute(delete, (topic.0, codec::encode(&QueuedChange::Leave)))?;
         Ok(())
+    }
+
+    /// Marks the group's last queued change as the promotion of a leave's successor.
+    pub(super) fn mark_succession(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = "UPDATE queued_changes SET is_succession = 1 WHERE position =
+                      (SELECT max(position) FROM queued_changes WHERE topic = ? AND error IS NULL)";
+        Ok(self.gate.execute(update, [topic.0]).map(drop)?)
+    }
+
+    /// Deletes the promotion that an earlier leave has queued for its successor.
+    pub(super) fn cancel_succession(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate
+            .execute("DELETE FROM queued_changes WHERE topic = ? AND is_succession", [topic.0])?;
+        self.update_invitee_inboxes(topic)
+    }
+
+    pub(super) fn has_queued_promotion(&self, topic: Topic, user: UserId) -> Result<bool, Error> {
+        let mut grants = self.list_queued_grants(topic)?.into_iter();
+        Ok(grants.any(|(contact, role)| role == Role::Admin && contact.log.user_id() == user))
     }
 
     /// Takes `user` out of the queued grants, or only out of the failed ones, and discards its failed
@@ -523,8 +596,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
         let insert = formatcp!(
-            "INSERT INTO queued_changes VALUES (NULL, ?1,
-             (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}), ?2, ?3, ?4, ?5)"
+            "INSERT INTO queued_changes (topic, after_operation, change, heads, error, call_time)
+             VALUES (?1, (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}),
+                     ?2, ?3, ?4, ?5)"
         );
         let now = (self.memory.environment.clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
         let call_time = now.as_nanos() as i64;
@@ -532,10 +606,39 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Inserts `change` as a part of the call at `position`, ahead of the group's later changes.
+    fn insert_change_after(
+        &self,
+        topic: Topic,
+        position: i64,
+        change: &QueuedChange,
+    ) -> Result<(), Error> {
+        let query =
+            "SELECT position FROM queued_changes WHERE topic = ? AND position > ? ORDER BY 1";
+        let later_positions: Vec<i64> =
+            self.gate.query_all(query, (topic.0, position), |row| row.get(0))?;
+        let insert = "INSERT INTO queued_changes (topic, after_operation, change, heads, call_time)
+                      SELECT topic, after_operation, ?, heads, call_time
+                      FROM queued_changes WHERE position = ?";
+        self.gate.execute(insert, (codec::encode(change), position))?;
+        for later_position in later_positions {
+            let update = "UPDATE queued_changes
+                          SET position = (SELECT max(position) + 1 FROM queued_changes)
+                          WHERE position = ?";
+            self.gate.execute(update, [later_position])?;
+        }
+        Ok(())
+    }
+
     fn replace_change(&self, position: i64, change: &QueuedChange) -> Result<(), Error> {
         let update = "UPDATE queued_changes SET change = ? WHERE position = ?";
         self.gate.execute(update, (codec::encode(change), position))?;
         Ok(())
+    }
+
+    fn fail_change(&self, position: i64, error: &str) -> Result<(), Error> {
+        let update = "UPDATE queued_changes SET error = ? WHERE position = ?";
+        Ok(self.gate.execute(update, (error, position)).map(drop)?)
     }
 
     fn delete_queued_change(&self, position: i64) -> Result<(), Error> {

@@ -1,5 +1,8 @@
-//! Removes a user from all groups, also from those in which only a catch-up shows that user.
+//! Removals and demotions that no event can express yet, because the device knows no grant to end.
+//!
+//! A sealed one ends the concurrent grants. These are repeated after a sync to the same effect.
 
+use hoska_group::{DeviceKeys, NoticeItem, UserLog};
 use hoska_wire::Topic;
 
 use crate::Error;
@@ -11,6 +14,7 @@ impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups. The
     /// device repeats that in each other group after its next sync.
     pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
+        self.discard_reviews(user_id);
         self.transact(|transaction| {
             if user_id == transaction.get_user_id()? {
                 return Err(Error::from_argument("user_id", "it is the caller's own"));
@@ -22,11 +26,12 @@ impl Engine {
             let (mut group_ids, mut granted_topics) = (Vec::new(), Vec::new());
             for topic in transaction.list_live_groups()? {
                 let is_granted = transaction.is_granted_in(topic, user_id)?;
-                if transaction.try_remove_member(topic, user_id)? {
+                if is_accepted(transaction.remove_member(topic, user_id))? {
                     group_ids.push(topic);
                     granted_topics.extend(is_granted.then_some(topic));
                 }
             }
+            transaction.send_sibling_removal(None, user_id)?;
             if transaction.uses_relays()? {
                 let inbox = transaction.memory.get_inbox();
                 for topic in transaction.list_followed_groups()?.into_iter().chain([inbox]) {
@@ -54,14 +59,98 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    /// Removes another user from one group. If only a queued addition has `user`, another admin or a
+    /// sibling may have added it too.
+    pub(super) fn request_removal(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let is_granted = self.is_granted_in(topic, user)?;
+        self.remove_member(topic, user)?;
+        if is_granted {
+            return Ok(());
+        }
+        if self.uses_relays()? && self.is_live_in(topic)? {
+            let delete = "DELETE FROM queued_removals WHERE topic = ? AND user = ?";
+            self.gate.execute(delete, (topic.0, user.0))?;
+            let delete = "DELETE FROM restored_removals WHERE user = ?1
+                          AND user NOT IN (SELECT user FROM queued_removals WHERE NOT is_done)";
+            self.gate.execute(delete, [user.0])?;
+            self.queue_removal(topic, user)?;
+        }
+        self.send_sibling_removal(Some(topic), user)
+    }
+
+    pub(super) fn record_removed_invitee(&self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO removed_invitees VALUES (?, ?)";
+        Ok(self.gate.execute(insert, (topic.0, user.0)).map(drop)?)
+    }
+
+    fn send_sibling_removal(&mut self, group: Option<Topic>, user: UserId) -> Result<(), Error> {
+        let (contact, own_id) = (self.get_signer()?.contact, self.memory.secrets.id());
+        let notice = NoticeItem::RemovedUser { log: contact.log.clone(), group, user }.to_notice();
+        let mut siblings = contact.log.iter_live_devices().filter(|device| device.id != own_id);
+        siblings.try_for_each(|device| self.send_notice(&device.keys, &notice))
+    }
+
+    /// Fails the queued grants of `user` in `group`, or in all groups, if `sender` is a live sibling.
+    pub fn receive_sibling_removal(
+        &mut self,
+        sender: DeviceKeys,
+        log: &UserLog,
+        group: Option<Topic>,
+        user: UserId,
+    ) -> Result<(), Error> {
+        self.merge_own_log(log)?;
+        if !self.get_signer()?.contact.log.is_live(sender.derive_id()) {
+            return Ok(());
+        }
+        let query = "SELECT DISTINCT topic FROM queued_changes WHERE error IS NULL";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if group.is_none_or(|it| it == topic) && self.fail_removed_grants(topic, user)? {
+                self.record_removed_invitee(topic, user)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it when a demotion has only changed a queued grant. Another admin may have promoted `user`.
+    pub(super) fn queue_demotion(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
+        if self.uses_relays()? && self.is_live_in(topic)? {
+            let insert = "INSERT OR IGNORE INTO queued_demotions VALUES (?, ?)";
+            self.gate.execute(insert, (topic.0, user.0))?;
+            self.request_fresh_sync(topic);
+        }
+        Ok(())
+    }
+
+    pub(super) fn cancel_queued_demotion(&self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let delete = "DELETE FROM queued_demotions WHERE topic = ? AND user = ?";
+        Ok(self.gate.execute(delete, (topic.0, user.0)).map(drop)?)
+    }
+
+    fn run_queued_demotions(&mut self, topic: Topic, is_current: bool) -> Result<(), Error> {
+        let query = "SELECT user FROM queued_demotions WHERE topic = ?";
+        for user in self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))? {
+            // A queued promotion is the later call.
+            let is_demoted = self.get_joined_group(topic)?.is_admin(user)
+                && !self.has_queued_promotion(topic, user)?
+                && is_accepted(self.seal_demotion(topic, user))?;
+            if is_demoted || is_current {
+                self.cancel_queued_demotion(topic, user)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns true if the group has a queued removal or demotion.
     pub fn has_queued_removals(&self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM queued_removals WHERE topic = ? AND NOT is_done";
+        let query = "SELECT 1 FROM queued_removals WHERE topic = ?1 AND NOT is_done
+                     UNION ALL SELECT 1 FROM queued_demotions WHERE topic = ?1";
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
     /// Makes the pending removals fail in each group that a sync shows to have their user. The original
     /// may have finished them, and added the user again. Call it on a store that was just restored.
     pub fn record_restored_removals(&mut self) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM queued_demotions", [])?;
         let insert = "INSERT OR IGNORE INTO restored_removals SELECT user FROM queued_removals WHERE NOT is_done";
         Ok(self.gate.execute(insert, []).map(drop)?)
     }
@@ -87,7 +176,7 @@ impl Transaction<'_> {
                 self.cancel_queued_removal(topic, user)?;
             }
         }
-        Ok(())
+        self.run_queued_demotions(topic, is_current)
     }
 
     /// Extends the removals to the groups that the synced inbox has shown.
@@ -105,7 +194,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Call it when this device adds `user` to the group, which is then the later call.
+    /// Call it when this device seals a grant of `user`, which is then the later call.
     pub(super) fn cancel_queued_removal(
         &mut self,
         topic: Topic,
@@ -120,6 +209,7 @@ impl Transaction<'_> {
 
     /// Call it when this user's membership has ended, so that they do not run in a later one.
     pub(super) fn cancel_queued_removals(&mut self, topic: Topic) -> Result<(), Error> {
+        self.gate.execute("DELETE FROM queued_demotions WHERE topic = ?", [topic.0])?;
         let delete = "DELETE FROM queued_removals WHERE topic = ? AND NOT is_done";
         Ok(self.gate.execute(delete, [topic.0]).map(drop)?)
     }
@@ -148,13 +238,23 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?)
     }
 
-    /// Returns false if the group lacks `user`, or if this user may not remove it.
+    /// Returns false if the group lacks `user`, or if this user may not remove it. The queued grants of
+    /// `user` are later calls, so they stay.
     fn try_remove_member(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
-        match self.remove_member(topic, user) {
-            Ok(()) => Ok(true),
-            // Permission is checked before the removal writes anything.
-            Err(Error::NotPermitted(_) | Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(error),
+        if !self.is_granted_in(topic, user)? {
+            return Ok(false);
         }
+        self.fail_excluded_grants(topic)?;
+        let is_removed = is_accepted(self.seal_removal(topic, user))?;
+        self.rebase_queued_grants(topic, user)?;
+        Ok(is_removed)
+    }
+}
+
+/// Returns false if `result` is the refusal of an exclusion, which has then written nothing.
+fn is_accepted(result: Result<(), Error>) -> Result<bool, Error> {
+    match result {
+        Err(Error::NotPermitted(_) | Error::NotFound { .. }) => Ok(false),
+        result => result.map(|()| true),
     }
 }

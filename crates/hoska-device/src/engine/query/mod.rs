@@ -13,6 +13,8 @@ mod transfer;
 mod unread;
 mod urgent;
 
+pub(super) use self::invitees::UserReview;
+
 pub use transfer::ExportCursor;
 
 use crate::Error;

@@ -11,6 +11,7 @@ mod lost_phones;
 mod notices;
 mod open_grant_bugs;
 mod open_standing;
+mod overlapping_calls;
 mod queued_changes;
 mod queued_grants;
 mod queued_renames;
