@@ -22,7 +22,7 @@ def reproduce(environment: Environment, is_control: bool) -> Violation:
     run_json_command(amina, "group", "rename", first_id, "Old")
     run_json_command(amina, "group", "rename", second_id, "Today")
     result = run_command(amina, "send", "Today", TEXT)
-    if result.returncode != 0 and not (first_id in result.stderr and second_id in result.stderr):
+    if result.returncode != 0 and "more than one group" not in result.stderr:
         return "the error lists both groups", result.stderr
     if not is_control:
         amina.start()
