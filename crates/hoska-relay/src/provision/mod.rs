@@ -142,10 +142,6 @@ impl Operator {
         if !directory.revoked_credentials.contains(&credential_key) {
             directory.revoked_credentials.push(credential_key);
         }
-        // The operator's own requests use the first credential, so it must stay valid.
-        if credential_key == self.credential.key.public_key() {
-            self.credential = Credential::issue(&self.key, generate_key());
-        }
         self.save_directory(directory)
     }
 
@@ -220,6 +216,10 @@ impl Operator {
     }
 
     fn save_directory(&mut self, directory: Directory) -> Result<(), ProvisionError> {
+        // The operator's own requests use the first credential, so it must stay valid.
+        if directory.revoked_credentials.contains(&self.credential.key.public_key()) {
+            self.credential = Credential::issue(&self.key, generate_key());
+        }
         let directory = self.directory.build_successor(directory);
         let signed = directory.clone().sign(&self.key);
         files::write_json(&self.root.join(DIRECTORY_FILE), &signed)?;

@@ -59,3 +59,16 @@ fn relay_at_localhost_listens_only_on_loopback() {
     let config = RelaySpec::new("localhost:7400").build_config(key).unwrap();
     assert!(config.listen_address.ip().is_loopback());
 }
+
+#[test]
+fn outdated_copy_replaces_its_revoked_credential_at_the_next_change() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut operator, _) = create_network(root.path());
+    let outdated_network = operator.get_network();
+    let revoked_key = outdated_network.credential.key.public_key();
+    operator.revoke_credential(revoked_key).unwrap();
+    files::write_json(&operator.get_network_file(), &outdated_network).unwrap();
+    operator.set_retention(Some(30)).unwrap();
+    let credential = Operator::open(root.path()).unwrap().get_network().credential;
+    assert_ne!(credential.key.public_key(), revoked_key);
+}
