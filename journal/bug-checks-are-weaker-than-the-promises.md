@@ -23,7 +23,7 @@ quiet topics belong to no promise, and sealing on two paths cannot meet them; th
 The benchmark's checker (K83) no longer multiplies link time by 1.25 in a deadline, and `t4-reconnect` was clean without it in one run. Grants and removals have deadlines,
 and only a change's own error excuses its missing event. A full link and a partition still extend deadlines, which follows from "backlog" and "reachable".
 
-`relay-replacement` passes without pulls between relays (K89), because connected members upload what a relay lacks. `relay-handover` does the same to the relays while no member is connected.
+`relay-replacement` passes without pulls between relays (K89), because connected members upload what a relay lacks. `relay-handover` does the same to the relays while no member is connected. With the pulls of offers disabled, it had 4,204 late deliveries.
 
 A later reviewer (a model) found four checks of membership too weak. Each queued grant, promotion and readmission must now take effect or show an error, without a device whose revocation was reachable.
 `dropped` needs a notice or true report from a member's device that is not withdrawn. `removed` needs one from a user who outranks the target. In the goals test, the coalition authors `CutoffTime`, and no time may cover a

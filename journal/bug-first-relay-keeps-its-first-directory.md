@@ -8,7 +8,7 @@ and admitted revoked credentials. If an earlier release had added the others, it
 **Cause.** Its configured directory dated from its installation and listed only itself, so it was a majority and confirmed that. Since
 [3fef5fc](bug-upgraded-network-accepts-outdated-directory.md), a confirmed relay takes changes without a history only from relays that it lists, and this one listed none.
 
-**Fix.** A relay writes each newer directory to `directory_file` too, which is outside `data_dir`. A new disk therefore starts with the current relays and revocations.
+**Fix.** A relay writes each newer directory beside `directory_file` too, which is outside `data_dir`. A new disk therefore starts with the current relays and revocations.
 
 A machine can still be installed from old files. A majority of empty disks now only *presumes* a directory, which a marker file records. Such a relay takes changes without a history from any relay
 whose directory goes back to a disk of an earlier release. That cannot admit a branch into a new network, in which every relay is presumed. A relay that was complete only because it was
@@ -17,10 +17,11 @@ alone is no longer caught up once its directory has others.
 | Rejected | Why |
 |---|---|
 | Let any confirmed relay vouch | A removed relay that has got a branch from an outdated copy would pass it on. |
+| Overwrite `directory_file` | That was our first fix. An independent tester (a model) showed that it replaces a symbolic link, so later revocations by file were ignored (`operator/relay_replaces_a_linked_directory_file`). |
 | Treat version 1 as the ancestor of everything | It is true, but a relay may be installed after other changes. |
 | Refuse to create a network of one relay | Existing ones remain, and two of the first three disks have the same effect. |
 
-**Cost.** A relay writes a file of its configuration. The peer frame has three states instead of two.
+**Cost.** A relay writes a file beside its configuration. The peer frame has three states instead of two.
 
 **Limit.** A relay on an empty disk whose files list only itself has the same bytes as at the first start of its network, so it admits devices until another relay dials it, which takes up to 5 s.
 The runbook now names the current `directory.json` for a destroyed machine.

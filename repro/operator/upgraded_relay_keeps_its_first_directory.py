@@ -21,8 +21,6 @@ def replace_disk(relay: Relay) -> None:
 def check_directory(environment: Environment, is_control: bool) -> str | None:
     network = Network(environment, 1, get_binary("HOSKA_V3_BINARY")).start()
     first = network.relays[0]
-    directory_file = first.root / "directory.json"
-    first_directory = directory_file.read_bytes()
     for relay in network.add_relays(2):
         relay.start()
     revoked = network.create_device("revoked")
@@ -52,7 +50,7 @@ def check_directory(environment: Environment, is_control: bool) -> str | None:
     first.stop()
     if not is_control:
         replace_disk(first)
-        directory_file.write_bytes(first_directory)
+        (first.root / "directory.json.newest").unlink(missing_ok=True)
     first.start()
     time.sleep(2)
     first.stop()

@@ -330,7 +330,11 @@ async fn first_relay_of_a_grown_network_admits_no_device_on_an_empty_disk() {
     let (mut cluster, _, revoked) = start_grown_network().await;
     let (config, directory) =
         (load_config(&cluster.operator, 0), cluster.operator.directory().clone());
-    wait_for_directory_file(&config.directory_file, directory.version).await;
+    wait_for_directory_file(
+        &config.directory_file.with_added_extension("newest"),
+        directory.version,
+    )
+    .await;
     for relay in cluster.relays.drain(..) {
         relay.stop().await.unwrap();
     }
@@ -350,12 +354,13 @@ async fn presumed_first_directory_yields_to_that_of_an_upgraded_network() {
     let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));
     let (network, directory) =
         (cluster.operator.get_network(), cluster.operator.directory().clone());
-    wait_for_directory_file(&configs[0].directory_file, directory.version).await;
+    let newest_file = configs[0].directory_file.with_added_extension("newest");
+    wait_for_directory_file(&newest_file, directory.version).await;
     for relay in cluster.relays.drain(..) {
         relay.stop().await.unwrap();
     }
     fs::remove_dir_all(&configs[0].data_dir).unwrap();
-    cluster.write_directory(&configs[0], &first_directory);
+    fs::remove_file(newest_file).unwrap();
     let lone_relay = RunningRelay::start(configs[0].clone());
     wait_for_directory_file(&configs[0].data_dir.join("directory.json"), first_directory.version)
         .await;

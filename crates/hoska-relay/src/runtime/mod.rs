@@ -20,6 +20,7 @@ mod uplink;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hoska_wire::RelayId;
@@ -139,6 +140,12 @@ pub async fn serve(
     result.and(threads.stop().await)
 }
 
+/// Returns the path for a directory that is newer than `directory_file`, which belongs to the operator.
+/// That copy outlives the disk of `data_dir`, and decides which relays are a majority then.
+fn get_newest_path(directory_file: &Path) -> PathBuf {
+    directory_file.with_added_extension("newest")
+}
+
 /// Returns the saved directory, or the configured one if that descends from it or none is saved.
 fn load_topology(config: &RelayConfig) -> Result<(Topology, Confirmation), FileError> {
     let topology = Topology::new(config.operator_key, files::read_json(&config.directory_file)?)
@@ -157,8 +164,13 @@ fn load_topology(config: &RelayConfig) -> Result<(Topology, Confirmation), FileE
                 if is_presumed { Confirmation::Presumed } else { Confirmation::Inherited };
             (saved.try_update(topology.signed().clone()).unwrap_or(saved), confirmation)
         }
-        None if topology.directory().relays.len() == 1 => (topology, Confirmation::Presumed),
-        None => (topology, Confirmation::Missing),
+        None => {
+            let newest = files::read_json(&get_newest_path(&config.directory_file)).ok();
+            let topology =
+                newest.and_then(|it| topology.try_update_from_peer(it)).unwrap_or(topology);
+            let is_alone = topology.directory().relays.len() == 1;
+            (topology, if is_alone { Confirmation::Presumed } else { Confirmation::Missing })
+        }
     })
 }
 

@@ -19,7 +19,7 @@ use tokio_rustls::server::TlsStream;
 use super::connect::Connector;
 use super::event_loop::Command;
 use super::http_listener::BoundedListener;
-use super::{PRESUMED_MARKER_FILE, SAVED_DIRECTORY_FILE};
+use super::{PRESUMED_MARKER_FILE, SAVED_DIRECTORY_FILE, get_newest_path};
 use crate::admin::{AdminRequest, AdminResponse};
 use crate::context::{Confirmation, Context};
 use crate::files::{self, FileError};
@@ -156,12 +156,11 @@ fn save_directory(
     if confirmation > Confirmation::Presumed && marker.exists() {
         std::fs::remove_file(&marker).map_err(FileError::io(&marker))?;
     }
-    // `directory_file` outlives the disk of `data_dir`, and decides which relays are a majority then.
     let configured = files::read_json::<SignedDirectory>(directory_file);
     if configured.is_ok_and(|it| it.get_version() < topology.directory().version)
-        && let Err(error) = files::write_json(directory_file, topology.signed())
+        && let Err(error) = files::write_json(&get_newest_path(directory_file), topology.signed())
     {
-        tracing::warn!(%error, "cannot update directory_file; replace it before emptying data_dir");
+        tracing::warn!(%error, "cannot copy the directory; update directory_file before emptying data_dir");
     }
     Ok(())
 }
