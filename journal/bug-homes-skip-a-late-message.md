@@ -10,7 +10,8 @@ Each of the two cases had been accepted because two copies remained.
 
 **Fix.** The peer lists those events separately, and a home skips only the ones of which it has a tombstone.
 
-**Cost.** A scan carries the IDs of what one home has deleted and the other has not. What an earlier release deleted on only some homes is copied back once.
+**Cost.** A scan carries the IDs of what one home has deleted and the other has not. What an earlier release deleted on only some homes is copied back once,
+as an independent tester (a model) showed with `operator/upgraded_homes_copy_expired_messages_back`. Without tombstones a home cannot tell those from late messages, and keeping them loses nothing.
 
 **Limit.** An event that expired and was uploaded again has a tombstone, so the rule of age still applies to it. Copying the peer's age with the event would end that, but lets one dishonest relay make others
 delete early. Comparing with the time of the deletion fails because a store's time stops while its relay is down.
