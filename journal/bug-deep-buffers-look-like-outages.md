@@ -26,16 +26,19 @@ Rows: new, ranks 1 and 2. Status: partly fixed. The late sends are a regression 
 | Closing only the lagging connection | Up to 20 s. The standby lagged by 15 s after its losses. |
 | Closing it only if its lag exceeds the queue delay | Up to 18 s |
 
+**Regression.** The first fix also multiplied a delay that it had only presumed from a late frame. After an uplink had returned for 0.4 s, a message to a LAN peer took 51 s
+instead of 8.5 s (`lan_message_waits_after_a_brief_uplink_return`). It now takes 18 s. That remains, because the late frames are also those of a full buffer, and the leak is worse.
+
 **Open.**
 
 - A delay that starts at once and exceeds the wait gives the device the input of an outage, in which a LAN must deliver within ten seconds. No rule keeps both promises.
   The expected failure is `peers_do_not_stand_in_after_a_sudden_delay`.
 - A round and a publish take 6 s at a round trip of 3 s, and a lost packet on either connection adds 3 to 11 s. The last two scripts therefore still fail in most runs.
-  Only sealing without a round would avoid that.
+  Only sealing without a round would avoid that. In the busy group, a first send takes 8.2 s, and one that follows during the next losses up to 29 s.
 
 **Checked.** Rounds of up to 8 s seal after one round trip. Above 9 s drafts stay queued, as the guarantee requires, until the link recovers.
 
-**Cost.** Two frames of the device protocol, and 0.2% of the bytes of live events. On a link with a queue, a failover takes longer by its delay, and LAN peers stand in after up to 36 s.
+**Cost.** Two frames of the device protocol, and 0.2% of the bytes of live events. On a link with a queue, a failover takes longer by its delay, and LAN peers stand in after up to a minute.
 
 **Changed tests.** Both late scripts took the send time before the calls of all three senders, each of which waits up to 1 s. They now take it before each call.
 

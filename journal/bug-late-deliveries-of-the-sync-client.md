@@ -15,7 +15,7 @@ Rows K60, K62, K63, K64, K65, K66, K71, K72 and K73, rank 2. Status: partly fixe
 | K60 | The introductions in four members' key requests filled a 30 kbit/s link. | Attempts that repeat their responders have none. | `regressions/late-key-on-a-narrow-link` |
 
 **Cost.** An idle device uses 208 KB per hour instead of 110, and 164 instead of 23 in low-power mode, whose radio no longer sleeps. No device can
-notice a dead connection within ten seconds without traffic that often. The traffic test's limits rose accordingly, and the test that required a late delivery in low-power mode is gone.
+notice a dead connection within ten seconds without traffic that often. The traffic test's limits rose accordingly, and `leaving_low_power_mode_checks_the_connections_at_once` no longer requires a late delivery.
 While a home is down, some devices send it a connection attempt every 6 s.
 
 **Failed attempts.** Refusing a corrupting relay's offers instead of replacing it left rounds to fail on each of its paths in turn. Answering late offers from
@@ -27,5 +27,6 @@ a cache made the window grow, so that the next 64 KB came in one frame.
 |---|---|---|
 | K66 | Edge and standby both hide an event. That gives the device the same input as a quiet group, and only comparing every group with a third relay every few seconds could tell. | `event_that_both_connections_hide_arrives_within_the_promise` |
 | K60, K71, K73 | With several faults, timeouts and repeated uploads add up. Ten 16 KB uploads on 2G beside a dropping relay are up to 3 s late. Not attempted. | `known-failures/`: `seed-1002003447`, and with 1 or 2 of 24 seeds `seed-2000040970`, `seed-81874` and `seed-1000012285` |
-| K72 | An edge omits events while the other relays are down, and only the repetition every 6 to 30 s finds the gap. Not attempted. | None |
-| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. With fewer unsent bytes at the relay, 55 of 212 were still late, by up to 21 s. | `scenarios/slow-link-drafts.toml`, not in CI |
+| K72 | An edge omits events while the other relays are down, and only the repetition every 6 to 30 s finds the gap. Not attempted. | `event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise` |
+| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. With fewer unsent bytes at the relay, 55 of 212 were still late, by up to 21 s. | `urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link` |
+| New | History requests leave 60 ms apart to stay within a relay's quota, so 300 groups without a home take 18 s. Not attempted. | `side_without_a_home_shares_the_histories_of_300_groups_within_the_promise` |

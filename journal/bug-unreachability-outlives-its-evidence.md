@@ -12,7 +12,9 @@ Rows: new, rank 1. Status: fixed.
 
 A draft that joins an earlier one of its group shares that one's wait. The earlier one was written during the outage, and reaches the same members.
 
-**Cost.** Unless the device is in offline mode, a message on a LAN without relays takes 2.5 s, or 6 s behind a captive portal. The thread that notices suspensions
+**Failed attempt.** The first fix waited 2.5 s for every attempt, and still leaked at a round trip of 3 s (`sync/lan_peer_stands_in_after_a_slow_uplink_returns`).
+
+**Cost.** Unless the device is in offline mode, a message on a LAN without relays takes 6 s, or 2.5 s if attempts are refused. The thread that notices suspensions
 also runs while a topic has no confirmation.
 
 **Tests.** `peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays`, `other_relays_are_dialed_again_after_a_short_suspension_in_a_partition`,

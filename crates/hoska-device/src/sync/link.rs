@@ -26,6 +26,8 @@ const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A link with a shorter round trip is not 2G.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// In bytes per second. The windows of a slower link drain within seconds even over 2G.
+const FAST_RATE: f64 = 100e3;
 /// A write, and so a TLS record, ends with the frame that reaches this length. A relay reads a record
 /// only as a whole, so a window in one record would be answered at once, and the link would idle.
 const RECORD_LENGTH: usize = 1000;
@@ -73,6 +75,8 @@ pub(super) struct Link {
     /// [`LONG_FRAME_TIME`].
     pub last_fragment_progress: Time,
     pub receive_rate: RateMeter,
+    /// Whether that has ever reached [`FAST_RATE`].
+    has_been_fast: bool,
     /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
     /// Whether the edge has sent bytes since this connection subscribed, so no gap separates their streams.
@@ -119,6 +123,7 @@ impl Link {
             last_progress: now,
             last_fragment_progress: now,
             receive_rate: RateMeter::default(),
+            has_been_fast: false,
             frame_start: now,
             unreachable_relays: Vec::new(),
             has_overlapped_edge: false,
@@ -225,6 +230,12 @@ impl Link {
         self.lag_meter.as_ref().is_some_and(|meter| meter.is_lagging(now))
     }
 
+    /// Returns whether the connection has been fast, and its current frame takes longer than a page should.
+    pub fn has_slowed_down(&self, now: Time) -> bool {
+        let start_time = if self.input.is_empty() { self.last_progress } else { self.frame_start };
+        self.has_been_fast && self.is_receiving && now >= start_time + LONG_FRAME_TIME
+    }
+
     fn has_heartbeats(&self) -> bool {
         !self.intervals[0].is_zero()
     }
@@ -255,6 +266,7 @@ impl Link {
         }
         (self.last_progress, self.response_time, self.request_time) = (now, None, None);
         self.receive_rate.record_bytes(bytes.len(), now);
+        self.has_been_fast |= self.receive_rate.get_rate(now) >= FAST_RATE;
         let was_empty = self.input.is_empty();
         self.input.extend_from_slice(bytes);
         let mut frames = Vec::new();

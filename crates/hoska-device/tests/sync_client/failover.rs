@@ -151,6 +151,28 @@ fn side_without_a_home_shares_what_one_member_has_after_links_have_flapped() {
     }
 }
 
+/// An expected failure of the README's known issues: history requests share a quota of broadcasts.
+#[test]
+#[should_panic(expected = "the last group's history is late")]
+fn side_without_a_home_shares_the_histories_of_300_groups_within_the_promise() {
+    let mut world = World::new(4);
+    let histories = (0..).map(|seed| History::new(seed, 1));
+    let mut histories =
+        Vec::from_iter(histories.filter(|it| world.rank_holders(it.topic)[3] == 0).take(300));
+    let topics = Vec::from_iter(histories.iter().map(|history| history.topic));
+    let [source, receiver] = [(); 2].map(|()| world.add_device(LinkProfile::REFERENCE, &topics));
+    histories.iter().for_each(|history| world.get_replica(source).queue_uploads(&history.events));
+    world.run_for(2 * PROMISE);
+    for history in &mut histories {
+        world.get_replica(source).store_events(&history.add_messages(1));
+    }
+    world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
+    world.run_for(PROMISE);
+    histories.retain(|history| !world.devices[receiver].replica.has_events(&history.events));
+    assert!(histories.len() < topics.len(), "no history has arrived");
+    assert!(histories.is_empty(), "the last group's history is late");
+}
+
 #[test]
 fn edge_that_omits_after_a_stall_is_demoted_at_the_first_omission() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));

@@ -171,3 +171,21 @@ fn event_that_both_connections_hide_arrives_within_the_promise() {
     world.wait_until_saved(sender, PROMISE / 2);
     world.wait_for_history(member, &history, PROMISE);
 }
+
+/// An expected failure: K72 of the README's known issues.
+#[test]
+#[should_panic(expected = "the omitted message is late")]
+fn event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    let edge = world.find_edge(member);
+    (0..3).for_each(|relay| world.relays[relay].is_silent = relay != edge);
+    world.run_for(6 * PROMISE);
+    omit_live_events(&mut world.relays[edge]);
+    for _ in 0..3 {
+        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        let latency = world.wait_for_history(member, &history, 4 * PROMISE);
+        assert!(latency <= PROMISE, "the omitted message is late: {latency:?}");
+    }
+}

@@ -429,6 +429,21 @@ fn import_overtakes_an_own_file_which_is_uploaded_once() {
 }
 
 #[test]
+fn import_is_delivered_and_confirmed_soon_after_full_relays_have_space() {
+    for full_seconds in [9, 60, 200] {
+        let (mut world, mut history) = (World::new(5), History::new(1, 10));
+        let member = world.add_sender(&history);
+        let courier = world.add_member(LinkProfile::REFERENCE, &history);
+        world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
+        world.get_replica(courier).import_events(&history.add_messages(100));
+        world.run_for(Duration::from_secs(full_seconds));
+        world.relays.iter().for_each(|relay| relay.storage.set_capacity(None));
+        world.wait_for_history(member, &history, PROMISE);
+        world.run_until(PROMISE, |world| world.devices[courier].replica.imported_topics.is_empty());
+    }
+}
+
+#[test]
 fn each_import_is_confirmed_as_soon_as_the_first() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     world.add_sender(&history);

@@ -314,6 +314,18 @@ fn draft_costs_one_round_trip_behind_a_full_buffer() {
     }
 }
 
+/// The late frames are also those of a full buffer, so the device waits for one such round trip.
+#[test]
+fn peers_stand_in_one_presumed_round_trip_after_a_brief_return_of_the_uplink() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    world.stall_link(author, Duration::from_secs(12));
+    world.run_for(Duration::from_millis(12_200));
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.cut_connections(author);
+    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.run_until(PROMISE * 3 / 2, |world| can_peers_stand_in(world, author, history.topic));
+}
+
 #[test]
 fn earlier_stalls_do_not_hide_a_gap() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
@@ -340,14 +352,16 @@ fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
         world.cut_connections(author);
         world.run_for(Duration::from_secs(outage_seconds));
         world.get_replica(author).groups_with_drafts.insert(history.topic);
-        let timeout = Duration::from_secs(3);
+        let timeout = Duration::from_secs(7);
         world.run_until(timeout, |world| can_peers_stand_in(world, author, history.topic));
         world.get_replica(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(100));
 
         set_outage(&mut world, false);
+        // The first response follows two round trips, so it takes up to 4.8 s.
+        world.devices[author].profile.round_trip *= outage_seconds as u32 - 19;
         world.get_replica(author).groups_with_drafts.insert(history.topic);
-        world.run_until(PROMISE, |world| {
+        world.run_until(2 * PROMISE, |world| {
             assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
             can_seal(world, author, history.topic)
         });

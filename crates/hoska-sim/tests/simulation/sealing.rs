@@ -103,3 +103,24 @@ fn draft_is_sealed_while_live_events_exceed_the_downlink() {
         assert!(elapsed < Duration::from_secs(5), "{elapsed:?}");
     }
 }
+
+/// An expected failure: K65 of the README's known issues.
+#[test]
+#[should_panic(expected = "the urgent message is late")]
+fn urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link() {
+    let mut run = Run::start(3, 3);
+    run.wait(20_000);
+    let rate = NonZeroU32::new(6250).unwrap();
+    let profile = LinkProfile {
+        downlink_bytes_per_second: rate,
+        uplink_bytes_per_second: rate,
+        delay_ms: 50,
+    };
+    run.apply(Step::SetLink(Node::Device(1), Some(profile)));
+    run.flood(2, 100, 900);
+    run.wait(1000);
+    run.apply(Step::Send { device: 0, group: 0, count: 1, parent: None, is_urgent: true });
+    let message = run.count_messages() - 1;
+    let elapsed = run.wait_at_most(Duration::from_secs(60), |run| run.is_applied(1, message));
+    assert!(elapsed <= Duration::from_secs(10), "the urgent message is late: {elapsed:?}");
+}

@@ -67,9 +67,13 @@ impl Client {
                 }
                 if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
                     replica.finish_carrying(topic)?;
+                    self.publisher.imported_topics.remove(&topic);
                 }
             }
             Report::Surplus { topic, class, epoch, ids, path } => {
+                if self.subscriptions.has_imports(topic) {
+                    self.publisher.imported_topics.insert(topic);
+                }
                 let relay = Some(path.relay);
                 let repair =
                     Repair { ids, includes_orphans: !self.history.has_outage(topic), relay };

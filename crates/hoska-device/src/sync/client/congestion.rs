@@ -3,8 +3,11 @@
 //! Live events are the only traffic that no window of the device limits. If they exceed the link's
 //! rate, an answer queues behind them for longer than its round allows sealing, and their packets
 //! displace those of the other connections. Closing the connection is the only way to drop that queue.
+//! The same holds for the pages that were requested before the link's rate has fallen.
 
 use std::time::Duration;
+
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
 
 use super::Client;
 use crate::sync::Time;
@@ -13,8 +16,21 @@ use crate::sync::confirmations::get_fallback_timeout;
 /// Bounds how long downloads pause for one attempt, beside the round trips of a handshake and a round.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 const PAUSE_ROUND_TRIP_COUNT: u32 = 4;
+/// Over 2G, fewer bytes arrive before a new connection would be ready.
+const MAX_SLOW_REQUEST_LENGTH: usize = 3 * MAX_INLINE_LENGTH;
 
 impl Client {
+    /// Closes the connections that owe pages whose length was chosen for a much faster link.
+    pub(super) fn discard_oversized_pages(&mut self, now: Time) {
+        for &connection in self.sessions.keys() {
+            if self.links.get(connection).is_some_and(|link| link.has_slowed_down(now))
+                && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH
+            {
+                self.links.remove_link(connection);
+            }
+        }
+    }
+
     /// Closes the connections whose live streams delay drafts, and pauses the others' streams.
     pub(super) fn relieve_downlink(&mut self, now: Time) {
         let has_drafts = self.freshness.get_request_time().is_some();

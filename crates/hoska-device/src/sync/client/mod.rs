@@ -175,6 +175,7 @@ impl Client {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
+        self.discard_oversized_pages(now);
         self.relieve_downlink(now);
         self.links.advance(now);
         self.follow_outage(replica, now);

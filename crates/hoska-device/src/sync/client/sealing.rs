@@ -32,6 +32,11 @@ pub(super) struct Outage {
     draft_times: BTreeMap<Topic, Time>,
 }
 
+/// `accept_delay` is a round trip, unless it includes an outage.
+fn estimate_handshake_time(accept_delay: Duration) -> Duration {
+    accept_delay.min(MAX_SYNC_AGE) + MIN_DIAL_TIME
+}
+
 impl Client {
     /// Call it at each step, before any round starts. An outage lasts until the step after it.
     pub(super) fn follow_outage(&mut self, replica: &mut impl Replica, now: Time) {
@@ -60,8 +65,11 @@ impl Client {
         if outage.is_some() && groups.iter().any(|topic| find_draft_time(topic).is_none()) {
             self.links.expedite_attempts();
         }
-        let draft_times =
-            groups.iter().map(|topic| (*topic, find_draft_time(topic).unwrap_or(now))).collect();
+        let start_time = request_time.filter(|_| outage.is_none()).unwrap_or(now);
+        let draft_times = groups
+            .iter()
+            .map(|topic| (*topic, find_draft_time(topic).unwrap_or(start_time)))
+            .collect();
         let accept_delay = self.links.find_accept_delay();
         let is_accepted = accept_delay.is_some();
         self.outage = is_silent.then(|| match outage {
@@ -78,8 +86,9 @@ impl Client {
                         .clamp(MIN_DIAL_TIME, UNREACHABLE_TIMEOUT),
                     _ => UNREACHABLE_TIMEOUT,
                 };
-                let round_trip = self.links.get_queue_delay().max(accept_delay.unwrap_or_default());
-                let timeout = timeout.max(round_trip * LOSSY_ROUND_TRIP_COUNT);
+                let timeout = timeout
+                    .max(self.links.get_persistent_queue_delay() * LOSSY_ROUND_TRIP_COUNT)
+                    .max(accept_delay.map(estimate_handshake_time).unwrap_or_default());
                 let deadline = now + self.estimate_subscription_time(now) + timeout;
                 let deadline = outage.map_or(deadline, |outage| deadline.max(outage.deadline));
                 Outage { deadline, is_accepted, step_time, draft_times }
@@ -98,10 +107,11 @@ impl Client {
     /// Iterates over the groups with drafts in an outage, each with the time at which the attempts
     /// since its first draft have failed. Earlier ones do not show whether the uplink has returned.
     fn iter_redial_deadlines(&self) -> impl Iterator<Item = (Topic, Time)> {
-        let timeout = self
-            .links
-            .find_accept_delay()
-            .map_or(MIN_DIAL_TIME, |delay| UNREACHABLE_TIMEOUT.max(delay * LOSSY_ROUND_TRIP_COUNT));
+        let timeout = match self.links.find_accept_delay() {
+            Some(delay) => UNREACHABLE_TIMEOUT + 2 * delay.min(MAX_SYNC_AGE),
+            None if self.links.has_unanswered_attempt() => UNREACHABLE_TIMEOUT,
+            None => MIN_DIAL_TIME,
+        };
         let draft_times = self.outage.iter().flat_map(|outage| &outage.draft_times);
         draft_times.map(move |(topic, time)| (*topic, *time + timeout))
     }

@@ -19,6 +19,8 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct QueueMeter {
     pub delay: Duration,
+    /// The latest results of `Echo`. An outage can have caused one, and an unmeasured `delay`.
+    samples: [Duration; 2],
     /// That of the latest `Echo`.
     echo_number: u32,
     /// When it was sent, until its first response.
@@ -33,12 +35,18 @@ impl Links {
         self.queue_meter.delay
     }
 
+    /// Returns the part of that which has persisted for two measurements.
+    pub fn get_persistent_queue_delay(&self) -> Duration {
+        self.queue_meter.samples.into_iter().fold(self.queue_meter.delay, Duration::min)
+    }
+
     /// Ends the measurement if `number` is that of the latest `Echo`.
     pub fn handle_echo(&mut self, connection: ConnectionId, number: u32, now: Time) {
         let (meter, link) = (&mut self.queue_meter, self.links.get(&connection));
         let Some(link) = link.filter(|_| number == meter.echo_number) else { return };
         let Some(echo_time) = meter.echo_time.take() else { return };
         let delay = now.saturating_sub(echo_time + link.get_bounded_round_trip());
+        meter.samples = [meter.samples[1], delay];
         // Every packet that a full buffer drops blocks its connection, so it travels with the ping.
         self.set_queue_delay(delay, now + PING_INTERVAL);
     }
@@ -74,7 +82,9 @@ impl Links {
         let number = self.queue_meter.echo_number.wrapping_add(1);
         (self.queue_meter.echo_number, self.queue_meter.echo_time) = (number, Some(now));
         for connection in self.subscribed.clone() {
-            self.send(connection, &DeviceFrame::Echo(number));
+            let Some(link) = self.links.get_mut(&connection) else { continue };
+            link.send(&DeviceFrame::Echo(number));
+            link.send_ping(now);
         }
     }
 }

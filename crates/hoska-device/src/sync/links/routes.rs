@@ -109,6 +109,11 @@ impl Links {
         links.map(|(connection, _)| connection)
     }
 
+    /// Returns whether an attempt has been neither accepted nor refused.
+    pub fn has_unanswered_attempt(&self) -> bool {
+        self.links.values().any(|link| link.phase == Phase::Connecting)
+    }
+
     /// Returns the least time that a relay took to accept a connection whose handshake is pending.
     pub fn find_accept_delay(&self) -> Option<Duration> {
         let links = self.links.values().filter(|link| link.phase == Phase::Accepted);

@@ -63,8 +63,10 @@ pub(super) struct Publisher {
     skipped_count: usize,
     /// The topic whose repairs have last reached the limit of `skipped_count`. Others precede it.
     throttled_topic: Option<Topic>,
-    /// The topics whose refused orphans relays would now accept.
+    /// The topics whose refused imports relays would now accept.
     unblocked_topics: BTreeSet<Topic>,
+    /// The topics whose repairs may contain imports, which no other member would upload.
+    pub imported_topics: BTreeSet<Topic>,
     /// The topics of the batches that were saved since the client has last taken this.
     pub saved_topics: BTreeSet<Topic>,
     /// When to continue, if this dispatch has loaded or skipped its share.
@@ -101,6 +103,7 @@ impl Publisher {
             skipped_count: 0,
             throttled_topic: None,
             unblocked_topics: BTreeSet::new(),
+            imported_topics: BTreeSet::new(),
             saved_topics: BTreeSet::new(),
             resume_time: None,
             reports: Vec::new(),
@@ -125,7 +128,7 @@ impl Publisher {
         self.held_imports.record_import(topic);
     }
 
-    /// Returns the topics of which relays have received a dependency that refused imports need.
+    /// Returns the topics of which relays now have the dependency or the space that refused imports need.
     pub fn take_unblocked_topics(&mut self) -> BTreeSet<Topic> {
         std::mem::take(&mut self.unblocked_topics)
     }

@@ -55,7 +55,9 @@ impl Publisher {
         }
         if is_saved {
             self.saved_topics.insert(topic);
-            if self.held_imports.record_saved(topic, &batch.envelopes) {
+            let was_refused =
+                key.is_optional() && batch.pass_count > 0 && self.imported_topics.contains(&topic);
+            if self.held_imports.record_saved(topic, &batch.envelopes) || was_refused {
                 self.unblocked_topics.insert(topic);
             }
             // The message of a file is published while its chunks are.

@@ -75,7 +75,12 @@ impl Publisher {
         batch.pass_count += 1;
         (batch.tried_relays, batch.preferred_relay) = (Vec::new(), None);
         let is_full = batch.is_refused_as_full();
-        self.delay_batch(key, Some(now + delay));
+        if is_full && self.imported_topics.contains(&batch.topic) {
+            // The next comparison may be minutes away, so this batch has to notice new space.
+            self.table.set_state(key, BatchState::Waiting(Some(now + delay)));
+        } else {
+            self.delay_batch(key, Some(now + delay));
+        }
         if is_full {
             self.share_retries(key);
         }
@@ -101,7 +106,9 @@ impl Publisher {
     /// such batch per topic and lane is retried, so that retries do not grow with the length of an outage.
     fn share_retries(&mut self, key: BatchKey) {
         if !self.defer_batch(key)
-            && let Some(batch) = self.table.get(key).filter(|batch| !batch.is_repair())
+            && let Some(batch) = self.table.get(key)
+            && (!batch.is_repair()
+                || (batch.is_refused_as_full() && self.imported_topics.contains(&batch.topic)))
         {
             self.retrying_keys.insert((batch.topic, key.lane), key);
         }

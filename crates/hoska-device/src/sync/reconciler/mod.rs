@@ -347,6 +347,11 @@ impl Reconciler {
         self.wakeups.values().any(|time| *time <= now)
     }
 
+    /// Returns the expected length of the answers that `connection` owes.
+    pub fn count_requested_bytes(&self, connection: ConnectionId) -> usize {
+        self.table.iter_on(connection).map(|request| request.length).sum()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.unsettled.is_empty()
     }

@@ -1,0 +1,17 @@
+# Imports wait for minutes after full relays have space again
+
+Row: new, rank 2. Status: partly fixed.
+
+**Found by** an independent tester (a model) of recorded histories.
+
+**How it showed.** `unsaved_imports` stayed above 0 for up to four minutes on 2 or 3 of 8 devices, after relays had been full for 9 s.
+
+**Cause.** A refused repair was dropped after four passes. The next round, which uploads and confirms imports, backs off to 300 s.
+
+**Fix.** One refused batch of each topic with imports keeps retrying, as for the device's own events. When it is saved, the rounds restart.
+
+**Open.** In one of two runs, one device still showed an unsaved import after 90 s. That is not traced. The messages were delivered.
+
+**Cost.** One batch per such topic every 3 s while all relays are full.
+
+**Tests.** `import_is_delivered_and_confirmed_soon_after_full_relays_have_space`, and `repro/history/unsaved_imports_stays_set_after_full_relays`, which depends on timing.
