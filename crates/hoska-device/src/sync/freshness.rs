@@ -10,6 +10,7 @@ use std::time::Duration;
 use hoska_wire::{Class, Topic};
 
 use super::Time;
+use super::confirmations::get_fallback_timeout;
 use super::link::MIN_TIMEOUT;
 use super::links::Links;
 use super::path::Path;
@@ -176,6 +177,14 @@ impl Freshness {
                 self.is_unanswered |= reconciler.list_latest_rounds(topic).is_empty();
                 *refresh = Refresh { min_time, start_time: now, deadline };
                 reconciler.discard_control_rounds(topic, min_time);
+            }
+            // The remaining rounds may have ended while the discarded ones still confirmed the topic.
+            if !self.fallbacks.contains_key(&topic)
+                && let Some(link) =
+                    reconciler.list_latest_rounds(topic).into_keys().find_map(|id| links.get(id))
+            {
+                let timeout = get_fallback_timeout(link.get_bounded_round_trip());
+                self.fallbacks.insert(topic, Fallback::new(timeout, now));
             }
             let Some(fallback) = self.fallbacks.get(&topic) else { continue };
             exhaustive_topics.extend((now >= fallback.start_time).then_some(topic));

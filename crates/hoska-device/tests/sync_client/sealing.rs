@@ -171,6 +171,27 @@ fn side_of_a_partition_seals_once_every_path_has_answered() {
     println!("first draft: {first:?}, later ones: {later:?}");
 }
 
+#[test]
+fn confirmation_from_before_a_partition_does_not_postpone_the_fallback() {
+    for partition_seconds in 4..12 {
+        let (mut world, history) = (World::new(6), History::new(1, 10));
+        let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 12);
+        world.run_for(PROMISE);
+        let connectivity = world.get_connectivity(author);
+        for id in [connectivity.edge, connectivity.standby] {
+            let index = world.find_relay(id.unwrap());
+            world.relays[index].side = 1;
+        }
+        world.relays.iter_mut().for_each(|relay| relay.is_port_closed = relay.side == 0);
+        world.run_for(Duration::from_secs(partition_seconds));
+        let topics = Vec::from_iter((100..112).map(|seed| History::new(seed, 0).topic));
+        world.get_replica(author).groups_with_drafts.extend(&topics);
+        world.run_until(Duration::from_secs(4), |world| {
+            topics.iter().all(|topic| can_seal(world, author, *topic))
+        });
+    }
+}
+
 /// Leaves the author with its edge, while the other relays save a removal.
 fn start_partition() -> (World, History, usize) {
     let (mut world, mut history, [admin, author]) = start_world(LinkProfile::SLOW, 0);
