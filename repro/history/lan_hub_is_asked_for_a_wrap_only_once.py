@@ -43,7 +43,7 @@ def run_lan(environment, is_control):
     wait_until(lambda: "saved" in hub.get_texts(group_id), "the hub shows the message", 20)
     author.send_message(group_id, "live")
     deadline = time.monotonic() + 40
-    while "saved" not in reader.get_texts(group_id) and time.monotonic() < deadline:
+    while len(reader.get_texts(group_id)) < 3 and time.monotonic() < deadline:
         time.sleep(0.2)
     print(reader.request_json("GET", "/v1/connectivity")["lan_peer_count"], "LAN peers")
     print(reader.request_json("GET", "/v1/held"))
