@@ -11,7 +11,8 @@ without the grant. The message stayed marked. An exported removal of an admin ha
 and lift only the marks under their `unread_keys`.
 
 **A mistake of mine.** The first version marked nothing while such an exclusion had no cutoff. I extended the goals test to accomplices, and its seed 1610 failed: a leave outside the frontier never gets a cutoff.
-I took that for an old limit, and filtered it out; the seed failed again with a second accomplice. The rule now needs a cutoff that is not void, and the filter is gone.
+I took that for an old limit, and filtered it out; the seed failed again with a second accomplice. The filter is gone. Requiring a cutoff that is not void marked the messages for up to 10 s after
+the ratification (seed 1051002177), so such a ratification suffices too.
 
 **Rejected.** Ratifying only after a confirmed sync would keep the user too. It would also admit every accomplice that the target adds during the outage, and share the missed keys. So the user is
 still dropped and told (K29), which the simulator reports as `SavedStands` in rare seeds.
@@ -20,4 +21,4 @@ still dropped and told (K29), which the simulator reports as `SavedStands` in ra
 
 **Left.** A demotion has no cutoff. Authoring one when a grant turns up would let the demoted member choose the time. A user with an earlier, ended membership is judged by that removal.
 
-**Tests.** `exported_removal_of_an_admin_marks_only_what_its_joiner_writes_afterwards`, and the accomplices of `expelled_coalition_gains_nothing_from_further_events`.
+**Tests.** `exported_removal_of_an_admin_marks_only_what_its_joiner_writes_afterwards`, `final_cutoff_covers_the_saved_messages_of_a_joiner_that_its_ratification_has_missed`, and the accomplices of `expelled_coalition_gains_nothing_from_further_events`.

@@ -146,12 +146,10 @@ impl Evaluation<'_> {
             }
         }
         // An exclusion outside the frontier gets no cutoff, except from the accomplices themselves.
-        let mut cutoffs = objections.values().flat_map(|objection| self.iter_cutoffs(objection));
         let mut strict = self.to_lenient(Leniency::default());
-        if cutoffs.all(|cutoff| strict.is_void(cutoff.change)) {
+        if !objections.values().any(|objection| strict.has_decision(objection)) {
             return vec![vec![Cutoff::default()]];
         }
-        drop(cutoffs);
         let mut causes = Vec::new();
         for objection in objections.values() {
             if matches!(objection.origin, Origin::Event { is_demotion: true, .. })
@@ -166,6 +164,18 @@ impl Evaluation<'_> {
         }
         causes.extend(removals.values().map(|it| self.list_cutoffs_of_removal(it, author)));
         causes
+    }
+
+    /// Returns true if a cutoff or ratification that is not void names and follows `exclusion`.
+    fn has_decision(&mut self, exclusion: &Exclusion) -> bool {
+        let (ledger, past) = (self.ledger, self.past);
+        let ratifications = ledger.get_record(exclusion.user).ratifications.iter().filter(|it| {
+            past.contains(it.change)
+                && it.exclusions.contains(&exclusion.id)
+                && exclusion.carriers.iter().any(|&carrier| ledger.precedes(carrier, it.change))
+        });
+        let cutoffs = self.iter_cutoffs(exclusion).map(|cutoff| cutoff.change);
+        cutoffs.chain(ratifications.map(|it| it.change)).any(|change| !self.is_void(change))
     }
 
     /// A void cutoff counts too, because a further one can only mark more messages.

@@ -115,7 +115,7 @@ impl History {
         if last_removals.is_empty() {
             last_removals = select_last(&removals);
         }
-        let first_index = cutoffs.len();
+        let mut has_decision = false;
         for (id, grant) in view.iter_grants(user).filter(|_| grants.is_empty()) {
             last_removals.extend(&grant.removals);
             let chain = std::iter::successors(Some(id), |&id| self.get_control(id).get_authority());
@@ -123,6 +123,13 @@ impl History {
                 let target = self.get_control(id).author.user;
                 for objection in objections[1].get(&id).into_iter().flatten() {
                     let Objection { exclusion, carriers, generation, .. } = objection;
+                    has_decision |= self.iter_amendments(events).any(|(id, item)| {
+                        matches!(item, Amendment::Ratify { user, exclusions, .. }
+                            | Amendment::Cutoff { user, exclusions, .. }
+                            if *user == target && exclusions.contains(exclusion))
+                            && !view.void_events.contains(&id)
+                            && carriers.iter().any(|&carrier| self.precedes(carrier, id))
+                    });
                     let is_demotion =
                         generation.is_none() && self.get_control(*exclusion).demotes(target);
                     match !is_demotion && self.is_open(target, objection, (&view, &void_events)) {
@@ -132,8 +139,7 @@ impl History {
                 }
             }
         }
-        let mut items = cutoffs[first_index..].iter().flatten();
-        if grants.is_empty() && items.all(|item| item.is_void(&view.void_events)) {
+        if grants.is_empty() && !has_decision {
             return vec![None];
         }
         for removal in last_removals {

@@ -146,3 +146,28 @@ fn member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_befor
     relay.connect(&mut [&mut admin, &mut dana]);
     assert_eq!(dana.get_texts(group), texts);
 }
+
+#[test]
+fn final_cutoff_covers_the_saved_messages_of_a_joiner_that_its_ratification_has_missed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    add_member(relay, group, &mut admin, &mut carol, Role::Member);
+    save_text(relay, group, &mut carol, "saved");
+    alice.remove(group, &mut admin);
+    // As in a partition, the sync brings no event and confirms no history.
+    for _ in 0..3 {
+        alice.mark_synced(group);
+        alice.finish_work();
+    }
+    alice.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
+    assert_eq!(alice.get_texts(group), ["saved"]);
+    assert_eq!(alice.get_late_texts(group), NO_TEXTS);
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_member_names(group), ["alice"]);
+    carol.send_text(group, "late");
+    alice.pull(&mut carol);
+    assert_eq!(alice.get_texts(group), ["saved", "late"]);
+    assert_eq!(alice.get_late_texts(group), ["late"]);
+}

@@ -243,3 +243,23 @@ fn exported_removal_marks_no_saved_message_from_a_slow_clock() {
 fn exported_removal_marks_no_saved_message_from_a_fast_clock() {
     assert_eq!(list_marks_of_saved_message(2 * HOUR), NO_TEXTS, "K26");
 }
+
+#[test]
+#[should_panic(expected = "second revocation")]
+fn second_offline_revocation_does_not_move_the_time_of_the_first() {
+    let (clock, relay) = (Clock::new(), &mut Relay::default());
+    let [mut laptop, mut bob] =
+        ["alice", "bob"].map(|name| clock.restart(Peer::create_user(name), 0));
+    let group = create_group(relay, &mut laptop, &mut [&mut bob]);
+    let [mut phone, mut tablet] =
+        ["phone", "tablet"].map(|name| clock.restart(link_device(relay, &mut laptop, name), 0));
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    clock.advance(1);
+    phone.send_text(group, "late");
+    clock.advance(1);
+    laptop.revoke_device(tablet.get_device_id()).unwrap();
+    bob.pull(&mut laptop);
+    bob.pull(&mut phone);
+    assert_eq!(bob.get_texts(group), ["late"]);
+    assert_eq!(bob.get_late_texts(group), ["late"], "second revocation");
+}
