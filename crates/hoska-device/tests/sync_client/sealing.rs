@@ -176,15 +176,26 @@ fn confirmation_from_before_a_partition_does_not_postpone_the_fallback() {
     for partition_seconds in 4..12 {
         let (mut world, history) = (World::new(6), History::new(1, 10));
         let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 12);
+        for seed in 100..112 {
+            world.get_replica(author).queue_uploads(&History::new(seed, 1).events);
+        }
         world.run_for(PROMISE);
         let connectivity = world.get_connectivity(author);
-        for id in [connectivity.edge, connectivity.standby] {
-            let index = world.find_relay(id.unwrap());
-            world.relays[index].side = 1;
+        let near =
+            [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()));
+        // The listeners from a first partition confirm the topics after it.
+        for side in [1, 0] {
+            near.iter().for_each(|relay| world.relays[*relay].side = side);
+            world.run_for(PROMISE);
         }
-        world.relays.iter_mut().for_each(|relay| relay.is_port_closed = relay.side == 0);
-        world.run_for(Duration::from_secs(partition_seconds));
         let topics = Vec::from_iter((100..112).map(|seed| History::new(seed, 0).topic));
+        topics.iter().for_each(|topic| world.get_replica(author).mark_stale(*topic));
+        world.run_for(Duration::from_secs(1));
+        for relay in (0..6).filter(|relay| !near.contains(relay)) {
+            (world.relays[relay].side, world.relays[relay].is_port_closed) = (1, true);
+            world.cut_connection(author, relay);
+        }
+        world.run_for(Duration::from_secs(partition_seconds));
         world.get_replica(author).groups_with_drafts.extend(&topics);
         world.run_until(Duration::from_secs(4), |world| {
             topics.iter().all(|topic| can_seal(world, author, *topic))
