@@ -87,6 +87,8 @@ pub enum Notice {
         /// The cause in that notice.
         cause: EventId,
     },
+    /// In a group's inbox: the sender's invitations for these creates and grants are saved.
+    Confirmation(Vec<EventId>),
 }
 
 /// A member's view of a former member, who cannot open the events that decide its state.
@@ -267,6 +269,7 @@ pub fn open_notice(
         | Notice::Acknowledgment { .. }
         | Notice::Dropped { .. }
         | Notice::Withdrawal { .. }
+        | Notice::Confirmation(_)
         | Notice::Removal(_) => {}
     }
     Ok(received)

@@ -57,6 +57,8 @@ pub struct Memory {
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     /// When the last lookup for a grant of this device has ended, by group.
     pub lookup_times: BTreeMap<Topic, SyncTime>,
+    /// False only if `unconfirmed_grants` is empty, which saves each commit its queries.
+    pub may_have_unconfirmed_grants: bool,
     /// The inboxes of the devices that queued grants and links admit, by group.
     pub invitee_inboxes: BTreeMap<Topic, BTreeSet<Topic>>,
     pub synced_topics: BTreeSet<Topic>,
@@ -76,6 +78,8 @@ pub struct Memory {
     pub rotation_delay: Option<Duration>,
     /// The connected time until the gate has a root to request.
     pub request_delay: Option<Duration>,
+    /// The connected time until the next timeout of an unconfirmed grant.
+    pub confirmation_delay: Option<Duration>,
     pub last_upload_number: u64,
     /// The uploads without a receipt whose latest refusal pauses their class. The publisher's limit
     /// on retained batches bounds their number.
@@ -114,6 +118,7 @@ impl Memory {
             restored_draft_deadlines: BTreeMap::new(),
             groups_awaiting_lookups: BTreeSet::new(),
             lookup_times: BTreeMap::new(),
+            may_have_unconfirmed_grants: true,
             invitee_inboxes: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
@@ -125,6 +130,7 @@ impl Memory {
             peer_synced_topics: BTreeMap::new(),
             rotation_delay: None,
             request_delay: None,
+            confirmation_delay: None,
             last_upload_number: 0,
             blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
@@ -141,6 +147,7 @@ impl Memory {
         self.key_accesses.clear();
         self.groups_with_current_logs.clear();
         self.log_delegates.clear();
+        self.may_have_unconfirmed_grants = true;
         self.answer_log.clear();
     }
 

@@ -272,7 +272,11 @@ impl Replica for Engine {
     }
 
     fn get_request_delay(&self) -> Option<Duration> {
-        let delays = [self.memory.request_delay, self.memory.rotation_delay];
+        // Before its catch-up, a device lacks the confirmations that relays have.
+        let is_caught_up =
+            |_: &Duration| self.memory.synced_topics.contains(&self.memory.get_inbox());
+        let confirmation_delay = self.memory.confirmation_delay.filter(is_caught_up);
+        let delays = [self.memory.request_delay, self.memory.rotation_delay, confirmation_delay];
         delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))
     }
 

@@ -3,6 +3,8 @@
 //! Whoever grants a user leaves the group's inbox in that user's sibling inbox. A sibling that the
 //! grant lacks sends its log there, and members rotate with it. See `journal/sibling-inbox.md`.
 
+use std::sync::Arc;
+
 use hoska_group::{
     AgreementKey, DeviceKeys, Group, GroupInbox, NoticeItem, SiblingInbox, SiblingSecret, UserId,
     UserLog,
@@ -190,9 +192,11 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Takes the log in `envelope`, if it is in the inbox of a group that the user is or was in.
+    /// Handles `envelope`, if it is in the inbox of a group that the user is or was in.
     pub fn read_group_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        self.open_group_notice(envelope)?.map_or(Ok(()), |log| self.receive_log(&log))
+        let Some(group) = self.find_notice_group(envelope)? else { return Ok(()) };
+        self.read_confirmation(&group, envelope)?;
+        group.open_inbox_log(envelope).map_or(Ok(()), |log| self.receive_log(&log))
     }
 
     /// Returns whether `id` is a notice of a group's, the sibling or the recovery inbox that the
@@ -206,14 +210,12 @@ impl Transaction<'_> {
         }
         let recovery_inbox = self.memory.recovery_inbox.as_ref();
         Ok(recovery_inbox.is_some_and(|inbox| inbox.open(&envelope).is_some())
-            || self.open_group_notice(&envelope)?.is_some())
+            || self.find_notice_group(&envelope)?.is_some_and(|it| it.is_inbox_notice(&envelope)))
     }
 
-    fn open_group_notice(&mut self, envelope: &Envelope) -> Result<Option<UserLog>, Error> {
+    fn find_notice_group(&mut self, envelope: &Envelope) -> Result<Option<Arc<Group>>, Error> {
         let topic = envelope.topic();
-        let group =
-            if self.find_standing(topic)?.is_some() { self.find_group(topic)? } else { None };
-        Ok(group.and_then(|group| group.open_inbox_log(envelope)))
+        if self.find_standing(topic)?.is_some() { self.find_group(topic) } else { Ok(None) }
     }
 
     fn open_sibling_entry(

@@ -95,6 +95,7 @@ impl<'a> Transaction<'a> {
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
         self.save_waiting_operations()?;
+        let confirmation_delay = self.confirm_saved_invitations()?;
         self.buckets.flush(&self.gate)?;
         self.chains.flush(&self.gate)?;
         self.draft_blocks.flush(&self.gate)?;
@@ -102,6 +103,7 @@ impl<'a> Transaction<'a> {
         check(self.priority)?;
         self.gate.commit()?;
         self.memory.request_delay = request_delay;
+        self.memory.confirmation_delay = confirmation_delay;
         Ok(())
     }
 }

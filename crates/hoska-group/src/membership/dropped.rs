@@ -36,6 +36,11 @@ impl Ledger {
         self.get_record(user).removals.iter().filter(|removal| !removal.is_demotion).count()
     }
 
+    /// Returns true if the event `id` has a grant of `user`.
+    pub(crate) fn is_granted_by(&self, user: UserId, id: EventId) -> bool {
+        self.get_record(user).grants.iter().any(|grant| self.changes[grant.change].id == id)
+    }
+
     pub(crate) fn count_plain_grants(&self, user: UserId) -> usize {
         let record = self.get_record(user);
         record.grants.len().saturating_sub(record.restorations.len())

@@ -103,6 +103,7 @@ pub enum Notice {
     Dismissals { _log: Log, _ids: Vec<Id> },
     Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, _is_void: bool },
     Withdrawal { group: Id, cause: Id },
+    Confirmation { _grants: Vec<Id> },
 }
 
 /// The payload of [`Notice::Extension`].

@@ -105,6 +105,9 @@ impl Transaction<'_> {
         if self.is_pending_in(topic)? {
             self.recheck_revival(topic)?;
         }
+        if event.is_grant() || id.0 == topic.0 {
+            self.track_unconfirmed_grant(topic, id)?;
+        }
         self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)
     }

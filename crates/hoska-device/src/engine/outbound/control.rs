@@ -52,7 +52,9 @@ impl Transaction<'_> {
         }
         for envelope in events {
             self.queue_authored_event(&envelope, needs_sync)?;
+            let id = envelope.id();
             self.admit(envelope, Source::Local)?;
+            self.adopt_grant(topic, id)?;
         }
         for invitation in &invitations {
             self.submit_invitation(topic, invitation, needs_sync)?;

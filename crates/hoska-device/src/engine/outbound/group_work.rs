@@ -67,6 +67,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.share_requested_keys(topic)?;
+        self.invite_unconfirmed_users(topic)?;
         // An export merges only the branches that this device has, so it releases none.
         if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
             self.release_invitations(topic)?;
@@ -98,6 +99,7 @@ impl Transaction<'_> {
         if self.has_queued_removals(self.memory.get_inbox())? {
             self.memory.groups_with_work.insert(self.memory.get_inbox());
         }
+        self.memory.groups_with_work.extend(self.list_groups_with_due_invitations()?);
         self.load_invitee_inboxes()?;
         self.load_reviews()
     }

@@ -18,6 +18,7 @@ mod reviews;
 mod rotation;
 mod sealing;
 mod unchecked_grants;
+mod unconfirmed_grants;
 mod unsaved_grants;
 mod unsynced_leaves;
 mod uploads;

@@ -77,6 +77,18 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Requests a lookup for which the group's outbox does not wait, unless it does already.
+    pub(super) fn request_lookup(
+        &mut self,
+        topic: Topic,
+        inbox: &RevocationInbox,
+    ) -> Result<(), Error> {
+        let row = (inbox.user_id().0, topic.0, codec::encode(inbox));
+        self.gate.execute("INSERT OR IGNORE INTO unchecked_grants VALUES (?, ?, ?, 0)", row)?;
+        self.memory.changes.has_unchecked_grants = true;
+        Ok(())
+    }
+
     pub(super) fn withhold_invitation(
         &mut self,
         topic: Topic,

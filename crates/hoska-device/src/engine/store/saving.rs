@@ -116,7 +116,7 @@ impl Transaction<'_> {
     }
 
     /// Returns whether this device has an unsaved control event or invitation of the group.
-    fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
+    pub fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM uploads WHERE required_by = ?1
                      UNION ALL SELECT 1 FROM uploads WHERE required_by = x''
                      UNION ALL SELECT 1 FROM queued_invitations WHERE topic = ?1

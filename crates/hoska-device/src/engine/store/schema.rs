@@ -17,6 +17,7 @@ const MIGRATIONS: [&[&str]; 4] = [
     &[
         include_str!("schema/v4/clients.sql"),
         include_str!("schema/v4/delivery.sql"),
+        include_str!("schema/v4/invitations.sql"),
         include_str!("schema/v4/membership.sql"),
         include_str!("schema/v4/retention.sql"),
         include_str!("schema/v4/saving.sql"),

@@ -188,8 +188,11 @@ impl Client {
             self.restart_downloads(replica, &error, now);
         }
         self.send_output(replica, transport, now);
-        if let Err(error) = self.publisher.commit_reports(replica, is_receiving, now) {
-            self.record_store_error(&error);
+        match self.publisher.commit_reports(replica, is_receiving, now) {
+            // Receipts can queue a confirmation, for which no timer would start a step.
+            Ok(true) => self.send_output(replica, transport, now),
+            Ok(false) => {}
+            Err(error) => self.record_store_error(&error),
         }
         let is_work_waiting = self.reconciler.is_saturated()
             || self.publisher.is_saturated()

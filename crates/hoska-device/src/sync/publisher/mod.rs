@@ -209,25 +209,26 @@ impl Publisher {
     }
 
     /// Records receipts and refusals in the replica. A device that `is_receiving` collects them for
-    /// a while, so that they do not double its commits.
+    /// a while, so that they do not double its commits. Returns whether it has recorded any.
     pub fn commit_reports(
         &mut self,
         replica: &mut impl Replica,
         is_receiving: bool,
         now: Time,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         if self.reports.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let first_report_time = *self.first_report_time.get_or_insert(now);
         if is_receiving && now < first_report_time + MAX_REPORT_DELAY {
-            return Ok(());
+            return Ok(false);
         }
         self.use_store(now, |publisher| {
             replica.record_uploads(&publisher.reports)?;
             (publisher.reports, publisher.first_report_time) = (Vec::new(), None);
             Ok(())
-        })
+        })?;
+        Ok(self.reports.is_empty())
     }
 
     /// Runs `operation` unless the store has failed recently.

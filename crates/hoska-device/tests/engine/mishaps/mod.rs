@@ -27,6 +27,7 @@ mod stale_admissions;
 mod stale_decisions;
 mod stale_successions;
 mod successions;
+mod unconfirmed_grants;
 mod unknown_groups;
 mod unopened_keys;
 mod wrong_clocks;
