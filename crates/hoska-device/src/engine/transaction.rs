@@ -95,6 +95,7 @@ impl<'a> Transaction<'a> {
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
         self.save_waiting_operations()?;
+        self.finish_exclusion_delivery()?;
         let confirmation_delay = self.confirm_saved_invitations()?;
         self.buckets.flush(&self.gate)?;
         self.chains.flush(&self.gate)?;

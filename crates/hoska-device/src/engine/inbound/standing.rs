@@ -95,6 +95,11 @@ impl Transaction<'_> {
                 // The sibling that revoked may never reach a relay.
                 self.publish_revocations(&merged)?;
             }
+            // The author of a reset or revocation cannot tell the devices that it did not know.
+            let devices = previous.log.iter_live_devices().copied();
+            let unlisted =
+                devices.filter(|it| it.id != own_device && merged.find_device(it.id).is_none());
+            self.notify_excluded_siblings(&merged, &Vec::from_iter(unlisted))?;
             self.store_own_log(merged)?;
             self.share_labels(|device| !previous.log.is_live(device))?;
             self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;

@@ -1,8 +1,9 @@
 //! Linking and revoking the user's devices.
 
 use hoska_group::{
-    LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RevocationInbox, UserLog,
+    LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RecoveryInbox, RevocationInbox, UserLog,
 };
+use hoska_wire::Topic;
 
 use crate::Error;
 use crate::engine::Engine;
@@ -112,6 +113,7 @@ impl Transaction<'_> {
     pub(super) fn publish_exclusion(&mut self, log: UserLog) -> Result<(), Error> {
         self.publish_revocations(&log)?;
         self.publish_log(log)?;
+        self.gate.execute("INSERT OR IGNORE INTO undelivered_exclusions VALUES (1)", [])?;
         self.load_invitee_inboxes()?;
         // A reset can revive this device, and a group that it has not entered needs the log too.
         let standings = self.list_standings()?.into_iter();
@@ -124,6 +126,31 @@ impl Transaction<'_> {
             self.start_local_review(topic)?;
         }
         Ok(())
+    }
+
+    /// Stops counting this device's revocations and resets as unsaved, once it has read everything that
+    /// can name a group of its user, and has queued the uploads for each.
+    pub fn finish_exclusion_delivery(&mut self) -> Result<(), Error> {
+        if !self.gate.has_row("SELECT 1 FROM undelivered_exclusions", [])? {
+            return Ok(());
+        }
+        let query = "SELECT topic FROM invitations";
+        let mut topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        topics.push(self.memory.get_inbox());
+        topics.extend(self.find_subscribed_sibling_inbox()?);
+        topics.extend(self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic));
+        if self.gate.get_counts().pending > 0
+            || !topics.iter().all(|topic| self.memory.synced_topics.contains(topic))
+        {
+            return Ok(());
+        }
+        let query = "SELECT topic FROM groups WHERE needs_rotation AND last_epoch IS NULL";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if self.get_joined_group(topic)?.lacks_log_entries(&self.get_signer()?.contact.log) {
+                return Ok(());
+            }
+        }
+        Ok(self.gate.execute("DELETE FROM undelivered_exclusions", []).map(drop)?)
     }
 
     /// Stores the user's new log, and sends it to every sibling that was live before or that a reset

@@ -30,6 +30,7 @@ impl Engine {
             "SELECT (SELECT count(*) FROM uploads WHERE is_own AND NOT has_receipts)
              + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
              + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
+             + (SELECT count(*) FROM undelivered_exclusions)
              + (SELECT count(*) FROM queued_keyrings JOIN groups USING (topic) WHERE last_epoch IS NULL)
              + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
              + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"

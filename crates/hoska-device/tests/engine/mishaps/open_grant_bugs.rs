@@ -1,8 +1,12 @@
 //! Expected failures. Each test asserts a promise that the README lists as broken.
 
+use std::time::{Duration, UNIX_EPOCH};
+
+use hoska_device::Admission;
 use hoska_group::Contact;
 
 use super::*;
+use crate::support::build_environment;
 
 #[track_caller]
 fn assert_is_unreadable(relay: &Relay, group: GroupId, excluded: &mut Peer) {
@@ -113,4 +117,115 @@ fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
     relay.connect(&mut [&mut laptop, &mut bob]);
     let membership = get_membership(&mut laptop, group);
     assert!(membership != Membership::DevicePending, "the revived device stays pending");
+}
+
+/// Returns a group, its admin, a member, and a device that an exported addition has admitted although
+/// its revocation is saved.
+fn export_outdated_addition(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
+    let [mut alice, mut bob, mut phone] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let (group, contact) = (create_group(relay, &mut alice, &mut [&mut bob]), phone.get_contact());
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    alice.admit_members(group, &Admission::parse(&[contact]).unwrap(), Role::Member).unwrap();
+    alice.export().into_iter().for_each(|envelope| relay.store(envelope));
+    (group, [alice, bob, phone])
+}
+
+/// K5; see `journal/bug-grant-sealed-before-its-checks.md`.
+#[test]
+#[should_panic = "the excluded device reads the message"]
+fn saved_revocation_binds_a_member_right_after_an_exported_addition() {
+    let relay = &mut Relay::default();
+    let (group, [_, mut bob, mut phone]) = export_outdated_addition(relay);
+    save_text(relay, group, &mut bob, "secret");
+    assert_is_unreadable(relay, group, &mut phone);
+}
+
+/// K6; see `journal/bug-grant-sealed-before-its-checks.md`.
+#[test]
+#[should_panic = "the excluded device reads the members"]
+fn exported_addition_shows_a_revoked_device_no_membership_event() {
+    let relay = &mut Relay::default();
+    let (group, [_, _, mut phone]) = export_outdated_addition(relay);
+    phone.deliver(relay.envelopes.clone());
+    assert!(phone.get_group(group).is_err(), "the excluded device reads the members");
+}
+
+/// K13; see `journal/bug-rename-reaches-a-removed-member.md`.
+#[test]
+#[should_panic = "the removed member reads the name"]
+fn exported_rename_is_hidden_from_a_member_whose_removal_is_saved() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice]);
+    admin.request_rename(group, "Depot").unwrap();
+    bob.pull(&mut admin);
+    let name = bob.get_group_summary(group).unwrap().name;
+    assert!(name == "Water", "the removed member reads the name");
+}
+
+/// See `journal/bug-revived-device-acts-on-its-old-view.md`.
+#[test]
+#[should_panic = "the excluded device reads the message"]
+fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut mallory) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
+    let group = create_group(relay, &mut phone, &mut [&mut mallory]);
+    add_member(relay, group, &mut phone, &mut Peer::create_user("bob"), Role::Member);
+    phone.remove(group, &mut mallory);
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    relay.connect(&mut [&mut phone]);
+    relay.connect(&mut [&mut recovered]);
+    mallory.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
+    mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut recovered]);
+    _ = recovered.send_messages(group, vec![build_message("secret")]);
+    relay.connect(&mut [&mut recovered]);
+    assert_is_unreadable(relay, group, &mut mallory);
+}
+
+/// Restarts `peer` with a clock that stands at `unix_seconds`.
+fn set_clock(mut peer: Peer, unix_seconds: u64) -> Peer {
+    let mut environment = build_environment(&format!("{} {unix_seconds}", peer.get_device_id()));
+    environment.clock = Box::new(move || UNIX_EPOCH + Duration::from_secs(unix_seconds));
+    Peer::open_with_environment(peer.close(), environment)
+}
+
+/// K9; see `journal/bug-recovery-with-a-slow-clock.md`.
+#[test]
+#[should_panic = "the excluded device reads the message"]
+fn offline_reset_with_a_slow_clock_excludes_the_device_of_an_earlier_reset() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut bob, &mut [&mut phone]);
+    let mut laptop = set_clock(link_device(relay, &mut phone, "laptop"), 1000);
+    let mut phone = set_clock(phone, 2000);
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut set_clock(laptop, 3000), &mut bob]);
+    save_text(relay, group, &mut bob, "secret");
+    assert_is_unreadable(relay, group, &mut phone);
+}
+
+/// N62; see `journal/bug-recovery-with-a-slow-clock.md`.
+#[test]
+#[should_panic = "the recovered device is revoked"]
+fn offline_recovery_with_a_slow_clock_follows_an_earlier_reset() {
+    let relay = &mut Relay::default();
+    let ((phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let mut phone = set_clock(phone, 2000);
+    create_group(relay, &mut bob, &mut [&mut phone]);
+    phone.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    relay.connect(&mut [&mut recovered, &mut bob]);
+    assert!(!recovered.get_identity().unwrap().is_revoked, "the recovered device is revoked");
 }

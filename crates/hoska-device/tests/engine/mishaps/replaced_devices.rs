@@ -182,3 +182,75 @@ fn reset_reaches_a_group_that_a_stale_admin_has_readmitted_the_old_contact_to() 
     assert!(!has_text(&mut phone, group, "secret"));
     assert_eq!(recovered.get_texts(group), ["secret"]);
 }
+
+#[test]
+fn reset_reaches_a_device_that_only_an_excluded_sibling_knows() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    let mut tablet = phone.link_sibling("tablet");
+    tablet.pull(&mut phone);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    relay.connect(&mut [&mut phone, &mut laptop, &mut tablet]);
+    assert!(tablet.get_identity().unwrap().is_revoked);
+}
+
+#[test]
+fn recovered_device_that_a_stale_sibling_admits_learns_of_its_removal() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("bob");
+    let mut alice = Peer::create_user("alice");
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    add_member(relay, group, &mut alice, &mut Peer::create_user("dave"), Role::Member);
+    alice.remove(group, &mut phone);
+    relay.connect(&mut [&mut alice]);
+    let mut recovered = Peer::recover("bob", &recovery_key);
+    phone.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
+    phone.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut recovered, &mut alice, &mut phone]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Removed);
+}
+
+#[test]
+fn concurrently_linked_devices_with_long_logs_read_each_other() {
+    use rand::SeedableRng;
+    let (relay, rng) = (&mut Relay::default(), &mut rand::rngs::StdRng::seed_from_u64(0));
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    for peer in [&mut alice, &mut bob] {
+        for _ in 0..30 {
+            let request = hoska_group::DeviceSecrets::generate(rng).to_link_request().to_string();
+            let device_id = peer.link_device(&request).unwrap();
+            peer.revoke_device(device_id).unwrap();
+        }
+    }
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    let [mut laptop, mut tablet] = [(alice, "laptop"), (bob, "tablet")].map(|(mut peer, name)| {
+        let sibling = peer.link_sibling(name);
+        peer.export().into_iter().for_each(|envelope| relay.store(envelope));
+        sibling
+    });
+    relay.connect(&mut [&mut laptop, &mut tablet]);
+    save_text(relay, group, &mut laptop, "hello");
+    relay.connect(&mut [&mut laptop, &mut tablet]);
+    assert_eq!(tablet.get_texts(group), ["hello"]);
+}
+
+#[test]
+fn reset_is_unsaved_until_the_device_has_found_the_groups_of_its_user() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut carol) =
+        (Peer::create_recoverable_user("bob"), Peer::create_user("carol"));
+    let group = create_group(relay, &mut carol, &mut [&mut phone]);
+    let mut laptop = Peer::recover("bob", &recovery_key);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    crate::saving::set_relays(&mut laptop, &[1, 2, 3]);
+    let count_unsaved = |laptop: &mut Peer| {
+        crate::saving::report_receipts(laptop, hoska_wire::Class::Control, usize::MAX, &[1, 2]);
+        laptop.get_status().unwrap().unsaved
+    };
+    assert_eq!(count_unsaved(&mut laptop), 1);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(count_unsaved(&mut laptop), 0);
+    super::lost_phones::check_is_excluded(relay, group, &mut carol, &mut phone);
+}

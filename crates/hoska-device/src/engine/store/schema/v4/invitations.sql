@@ -8,3 +8,6 @@ CREATE TABLE unconfirmed_grants (
     delay_ms INTEGER,           -- the connected time that remains of the stage; NULL without a timer
     PRIMARY KEY (topic, id)
 ) STRICT, WITHOUT ROWID;
+
+-- One row while a revocation or reset of this device may concern a group that it has not found yet.
+CREATE TABLE undelivered_exclusions (id INTEGER PRIMARY KEY) STRICT;
