@@ -53,7 +53,7 @@ pub use identity::{
 };
 pub use identity::{find_contacts, normalize_characters};
 pub use membership::{
-    Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
+    Absence, Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
 };
 pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,

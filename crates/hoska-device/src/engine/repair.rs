@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
-use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserLog};
+use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLog};
 use hoska_wire::envelope::Preamble;
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
@@ -44,6 +44,11 @@ pub struct AnswerLog {
 impl AnswerLog {
     pub fn clear(&mut self) {
         self.answers = HashSet::new();
+    }
+
+    /// Lets `user` request again the keys of which it has got only the control keys.
+    pub fn forget_user(&mut self, user: UserId) {
+        self.answers.retain(|(requester, ..)| requester.user != user);
     }
 
     /// Returns false if the answer was given already, or if the window's quota is exhausted.

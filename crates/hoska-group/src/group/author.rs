@@ -7,6 +7,7 @@ use hoska_wire::{Class, Envelope, EventId, Header, Seal, Topic};
 use rand::CryptoRng;
 
 use super::Group;
+use super::absences::build_restoration;
 use super::transaction::{KeyOptions, Transaction, encode_body, seal_control};
 use crate::amendment::Amendment;
 use crate::control::{
@@ -88,7 +89,7 @@ impl Group {
         role: Role,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        self.grant_and_restore(local, contacts, role, |user| self.is_restored_by_grant(user), rng)
+        self.grant_and_restore(local, contacts, role, false, rng)
     }
 
     /// Returns true if [`Self::grant`] entitles `dropped` to the keys that it has missed.
@@ -96,7 +97,8 @@ impl Group {
         !dropped.has_undecided_removal && self.was_accepted(dropped)
     }
 
-    /// Like [`Self::grant`], and entitles every dropped user to the keys that it has missed.
+    /// Like [`Self::grant`], and entitles every dropped user, and every member with an absence, to the
+    /// keys that it has missed.
     pub fn readmit(
         &self,
         local: LocalDevice,
@@ -104,7 +106,7 @@ impl Group {
         role: Role,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        self.grant_and_restore(local, contacts, role, |_| true, rng)
+        self.grant_and_restore(local, contacts, role, true, rng)
     }
 
     /// Returns true if the user's grant stands, or a live device has built on it before the drop.
@@ -124,7 +126,7 @@ impl Group {
         local: LocalDevice,
         contacts: &[Contact],
         role: Role,
-        is_restored: impl Fn(&DroppedUser) -> bool,
+        is_readmission: bool,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
         let contacts = merge_contacts(contacts.iter());
@@ -144,11 +146,13 @@ impl Group {
         roster.retain(|entry| {
             contacts.iter().all(|contact| contact.log.user_id() != entry.author.user)
         });
-        let mut restorations = Vec::new();
+        let is_granted = |user| contacts.iter().any(|contact| contact.log.user_id() == user);
+        let mut absences = if is_readmission { self.list_absences() } else { Vec::new() };
+        absences.retain(|absence| is_granted(absence.user));
+        let mut restorations = Vec::from_iter(absences.into_iter().map(build_restoration));
         for dropped in self.list_dropped_users() {
             let user = dropped.contact.log.user_id();
-            if contacts.iter().any(|contact| contact.log.user_id() == user) && is_restored(&dropped)
-            {
+            if is_granted(user) && (is_readmission || self.is_restored_by_grant(&dropped)) {
                 restorations.push(Amendment::Restore { user, since: dropped.missed_since });
             }
         }

@@ -1,5 +1,6 @@
 //! The applied control events of one group, and the queries on them.
 
+mod absences;
 mod amend;
 mod apply;
 mod author;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, Ledger, RemovalRecord};
+use super::ledger::{ChangeIndex, Grant, Ledger, RemovalRecord};
 use super::objection::Origin;
 use crate::control::Role;
 use crate::identity::{Author, Contact, UserId};
@@ -29,6 +29,17 @@ pub struct DroppedUser {
     pub causes: Vec<EventId>,
     /// The changes after which it has missed keys. None precedes `grant`.
     pub(crate) missed_since: Vec<EventId>,
+}
+
+/// The keys that a member has missed after a void removal or leave, and that no restoration covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Absence {
+    /// The member.
+    pub user: UserId,
+    /// Whether its grant has omitted them only for want of a decision, which has rejected the removal since.
+    pub is_due: bool,
+    /// The removals and leaves.
+    pub(crate) since: Vec<EventId>,
 }
 
 impl Ledger {
@@ -95,6 +106,34 @@ impl Evaluation<'_> {
             causes,
             missed_since: missed_since.into_iter().collect(),
         })
+    }
+
+    /// Returns the absence of the member `user`. A later valid removal ends its earlier grants too, so
+    /// an absence never spans one.
+    pub(crate) fn find_absence(&mut self, user: UserId) -> Option<Absence> {
+        let (ledger, mut causes, mut has_void_grant) = (self.ledger, BTreeSet::new(), false);
+        for grant in self.iter_grants(user) {
+            let mut removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));
+            if removals.iter().all(|removal| self.is_backdated(user, removal)) {
+                removals.retain(|removal| {
+                    ledger.precedes(grant.change, removal.change)
+                        && !self.is_restored(user, &ledger.changes[removal.change].past)
+                });
+                has_void_grant |= !removals.is_empty() && self.is_void(grant.change);
+                causes.extend(removals.iter().map(|removal| removal.change));
+            }
+        }
+        causes.first()?;
+        let was_undecided = |grant: &&Grant| {
+            let mut earlier = Evaluation::new(ledger, &ledger.changes[grant.change].past, &[]);
+            let mut known = causes.iter().filter(|&&cause| ledger.precedes(cause, grant.change));
+            known.any(|&cause| earlier.is_void(cause) && !earlier.is_rejected(cause))
+        };
+        let is_due = !has_void_grant
+            && causes.iter().all(|&cause| self.is_rejected(cause))
+            && self.list_live_grants(user).iter().any(was_undecided);
+        let since = BTreeSet::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
+        Some(Absence { user, is_due, since: since.into_iter().collect() })
     }
 
     /// Returns true if a restoration entitles `user` to a key whose past is `key_past`.

@@ -19,7 +19,7 @@ mod view;
 pub use cutoff::Cutoff;
 pub(crate) use decision::RatificationPlan;
 pub use decision::{Decision, SyncProgress};
-pub use dropped::DroppedUser;
+pub use dropped::{Absence, DroppedUser};
 pub(crate) use evaluation::Evaluation;
 pub(crate) use ledger::Ledger;
 pub use view::{KeyView, Member, RosterEntry, View};

@@ -200,7 +200,10 @@ impl GroupCommand {
                     for query in &users {
                         let users =
                             dropped_users.iter().map(|user| (user.user_id, user.name.clone()));
-                        user_ids.insert(find_unique("dropped user", query, || Ok(users))?);
+                        // A member may have been added without the messages that it had missed.
+                        let user_id = find_unique("dropped user", query, || Ok(users))
+                            .or_else(|error| find_member(client, group_id, query).or(Err(error)));
+                        user_ids.insert(user_id?);
                     }
                     client.readmit_users(group_id, user_ids.into_iter().collect())
                 })

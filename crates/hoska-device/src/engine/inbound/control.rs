@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hoska_gate::{Candidate, Condition, Ready};
-use hoska_group::{Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
+use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
 use crate::Error;
@@ -107,6 +107,11 @@ impl Transaction<'_> {
         }
         if event.is_grant() || id.0 == topic.0 {
             self.track_unconfirmed_grant(topic, id)?;
+        }
+        for action in event.list_actions() {
+            if let Action::Restore(user) = action {
+                self.memory.answer_log.forget_user(user);
+            }
         }
         self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)

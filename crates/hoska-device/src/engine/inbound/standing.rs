@@ -179,11 +179,14 @@ impl Transaction<'_> {
 
     /// After a grant of an outdated contact, members that lack the revocation seal for its device.
     /// A device that has it therefore rotates without waiting for a message of its own, and so does one
-    /// that has an exclusion which a concurrent joiner cannot open.
+    /// that has an exclusion which a concurrent joiner cannot open. A due restoration waits likewise.
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
-        } else if self.lacks_member_revocation(group)? || group.has_unopened_exclusion() {
+        } else if self.lacks_member_revocation(group)?
+            || group.has_unopened_exclusion()
+            || group.has_due_absences(self.get_user_id()?)
+        {
             // The shortest delay is kept, so a rank that each change drew again would approach 0.
             let own = self.get_signer()?.as_local().to_author();
             let rank = group.get_current_view().find_index(own).unwrap_or(0) as u32;

@@ -1,6 +1,6 @@
 //! Changing a group's name and roles, closing it, and readmitting dropped users.
 
-use hoska_group::DroppedUser;
+use hoska_group::Contact;
 
 use super::Admission;
 use super::membership::Timing;
@@ -134,6 +134,8 @@ impl Engine {
 
     /// Grants dropped users their former roles, and the messages that they have missed. That is queued
     /// until the group is synced and lookups of the users have ended, or until an export.
+    ///
+    /// It also accepts a member who was added without the messages since a void removal or leave.
     pub fn readmit_users(&mut self, group_id: GroupId, user_ids: &[UserId]) -> Result<(), Error> {
         self.readmit_checked_users(group_id, user_ids, &LookupOutcomes::new())
     }
@@ -145,8 +147,8 @@ impl Engine {
         user_ids: &[UserId],
     ) -> Result<Precondition, Error> {
         let users =
-            self.transact(|transaction| transaction.get_dropped_users(group_id, user_ids))?;
-        let contacts = users.into_iter().map(|user| user.contact);
+            self.transact(|transaction| transaction.get_readmitted_users(group_id, user_ids))?;
+        let contacts = users.into_iter().map(|(contact, _)| contact);
         Ok(Admission::from_contacts(contacts.collect()).to_precondition())
     }
 
@@ -158,10 +160,10 @@ impl Engine {
         lookups: &LookupOutcomes,
     ) -> Result<(), Error> {
         self.transact(|transaction| {
-            let users = transaction.get_dropped_users(group_id, user_ids)?;
+            let users = transaction.get_readmitted_users(group_id, user_ids)?;
             for role in [hoska_group::Role::Admin, hoska_group::Role::Member] {
-                let users = users.iter().filter(|user| user.role == role);
-                let contacts = Vec::from_iter(users.map(|user| user.contact.clone()));
+                let users = users.iter().filter(|(_, former_role)| *former_role == role);
+                let contacts = Vec::from_iter(users.map(|(contact, _)| contact.clone()));
                 if !contacts.is_empty() {
                     let mut admission = Admission::from_contacts(contacts);
                     (admission.is_readmission, admission.lookups) = (true, lookups.clone());
@@ -174,19 +176,43 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn get_dropped_users(
+    fn get_readmitted_users(
         &mut self,
         topic: GroupId,
         user_ids: &[UserId],
-    ) -> Result<Vec<DroppedUser>, Error> {
+    ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
         let group = self.get_joined_group(topic)?;
+        let absences = group.list_absences();
         let find_user = |&user_id| {
+            if let Some(member) = group.get_current_view().find_member(user_id)
+                && absences.iter().any(|absence| absence.user == user_id)
+            {
+                return Ok((group.build_contact(&member.name, &member.log), member.role));
+            }
             let user = group.find_dropped_user(user_id);
-            let mut user = user.ok_or_else(|| Error::from_unknown_id("dropped user", user_id))?;
-            user.contact = group.build_contact(&user.contact.name, &user.contact.log);
-            Ok(user)
+            let user = user.ok_or_else(|| Error::from_unknown_id("dropped user", user_id))?;
+            Ok((group.build_contact(&user.contact.name, &user.contact.log), user.role))
         };
         user_ids.iter().map(find_user).collect()
+    }
+
+    /// Gives members the messages that their additions would have restored after the decisions since.
+    pub(super) fn restore_due_absences(&mut self, topic: GroupId) -> Result<(), Error> {
+        if !self.is_live_in(topic)?
+            || !self.get_joined_group(topic)?.has_due_absences(self.get_user_id()?)
+        {
+            return Ok(());
+        }
+        if !self.is_ready_to_seal(topic)? {
+            return self.require_rotation(topic);
+        }
+        let result = self.rotate_before_membership_event(topic).and_then(|()| {
+            self.author_events(topic, |group, local, rng| group.restore_due_absences(local, rng))
+        });
+        match result {
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
     }
 
     pub(super) fn rename_group(&mut self, topic: GroupId, name: &str) -> Result<(), Error> {

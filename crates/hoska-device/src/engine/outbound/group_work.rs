@@ -66,6 +66,7 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
+        self.restore_due_absences(topic)?;
         self.share_requested_keys(topic)?;
         self.invite_unconfirmed_users(topic)?;
         // An export merges only the branches that this device has, so it releases none.

@@ -1,5 +1,6 @@
 //! What users expect after stale devices, restores and concurrent admins, whatever the rules are.
 
+mod absences;
 mod admins;
 mod concurrent_joiners;
 mod decisions;
