@@ -20,6 +20,7 @@ pub use engine::{
     Limits, StagedStore, UsageScan,
 };
 pub use error::{Error, ErrorCategory};
+pub use hoska_group::UserLog;
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,
 };

@@ -89,6 +89,8 @@ pub enum Notice {
     },
     /// In a group's inbox: the sender's invitations for these creates and grants are saved.
     Confirmation(Vec<EventId>),
+    /// The recipient has linked the sender, which belongs to another user.
+    LinkRefusal,
 }
 
 /// A member's view of a former member, who cannot open the events that decide its state.
@@ -270,6 +272,7 @@ pub fn open_notice(
         | Notice::Dropped { .. }
         | Notice::Withdrawal { .. }
         | Notice::Confirmation(_)
+        | Notice::LinkRefusal
         | Notice::Removal(_) => {}
     }
     Ok(received)

@@ -52,7 +52,9 @@ use std::time::SystemTime;
 
 use hoska_gate::Gate;
 pub use hoska_gate::Limits;
-use hoska_group::{Contact, DeviceSecrets, LogSigner, MAX_NAME_LENGTH, RecoveryKey, UserLog};
+use hoska_group::{
+    Contact, DeviceSecrets, LogSigner, MAX_LIVE_DEVICES, MAX_NAME_LENGTH, RecoveryKey, UserLog,
+};
 use hoska_wire::{Network, Topic, codec};
 pub use outbound::Admission;
 pub use query::ExportCursor;
@@ -151,15 +153,33 @@ impl Engine {
         name: &str,
         recovery_key: &str,
         previous_contact: Option<&str>,
+        environment: Environment,
+    ) -> Result<Self, Error> {
+        let (key, contact) = (recovery_key, previous_contact);
+        Self::recover_checked_user(directory, network, name, key, contact, None, environment)
+    }
+
+    /// Like [`Self::recover_user`], with the result of [`crate::Device::look_up_user_log`]. The
+    /// recovery follows the resets in `known_log` whatever the clock says, and displaces none of its
+    /// devices: at their limit, the new one is not live until a revocation or reset.
+    pub fn recover_checked_user(
+        directory: &Path,
+        network: Network,
+        name: &str,
+        recovery_key: &str,
+        previous_contact: Option<&str>,
+        known_log: Option<&UserLog>,
         mut environment: Environment,
     ) -> Result<Self, Error> {
         let recovery_key = parse_recovery_key(recovery_key)?;
-        let secrets = DeviceSecrets::generate(&mut environment.rng);
-        let log = match previous_contact {
+        let full_log = known_log.filter(|log| log.iter_live_devices().count() == MAX_LIVE_DEVICES);
+        let secrets = recovery::generate_secrets(full_log, &mut environment.rng);
+        let min_generation = known_log.map_or(0, |log| log.generation().saturating_add(1));
+        let mut log = match previous_contact {
             None => UserLog::recover(
                 &recovery_key,
                 secrets.public_keys(),
-                environment.get_unix_seconds(),
+                environment.get_unix_seconds().max(min_generation),
             ),
             Some(text) => {
                 let Contact { log, .. } = text
@@ -171,6 +191,8 @@ impl Engine {
                 log
             }
         };
+        // If the union exceeds the limits of a log, the device learns its state from a group.
+        _ = full_log.map(|full_log| log.merge(&full_log.without_sibling_keys()));
         let mut engine =
             Self::create(directory, &network, &secrets, Some((name, log)), environment)?;
         engine.transact(|transaction| {

@@ -3,10 +3,12 @@
 //! Whoever grants a user leaves the group's ID and a control key in that user's recovery inbox. The
 //! secret that opens it is as strong as the recovery key, so a device erases it after one sync.
 
-use std::time::Duration;
-
-use hoska_group::{Group, Notice, RecoveryInbox, RecoveryKey, RevocationInbox, SharedKey, UserLog};
+use hoska_group::{
+    DeviceSecrets, Group, MAX_LIVE_DEVICES, Notice, RecoveryInbox, RecoveryKey, RevocationInbox,
+    SharedKey, UserLog,
+};
 use hoska_wire::{Envelope, Topic};
+use rand::rngs::StdRng;
 use zeroize::Zeroizing;
 
 use super::transaction::Transaction;
@@ -23,12 +25,34 @@ impl Engine {
         Ok(Precondition::Lookups(vec![RevocationInbox::new(&log)]))
     }
 
-    /// Returns the earliest time at which a recovery outranks the known resets of its user.
-    pub fn get_min_recovery_time(&mut self, recovery_key: &str) -> Result<Duration, Error> {
+    /// Returns what lookups have found of the log of the user that owns `recovery_key`.
+    pub fn find_user_log(&mut self, recovery_key: &str) -> Result<Option<UserLog>, Error> {
         let user = parse_recovery_key(recovery_key)?.user_id();
-        let log = self.transact(|transaction| transaction.find_revoking_log(user))?;
-        Ok(Duration::from_secs(log.map_or(0, |log| log.generation().saturating_add(1))))
+        self.transact(|transaction| transaction.find_revoking_log(user))
     }
+}
+
+/// Generates the secrets of a recovered device. The lowest IDs are live, so it takes one above those of
+/// `full_log`. The attempts are bounded, or a stolen device could link an ID that blocks every recovery.
+pub(super) fn generate_secrets(full_log: Option<&UserLog>, rng: &mut StdRng) -> DeviceSecrets {
+    const MAX_ATTEMPT_COUNT: usize = 1 << 18;
+    let max_live_id = full_log.and_then(|log| Some(log.iter_live_devices().last()?.id));
+    let mut candidates = (0..MAX_ATTEMPT_COUNT).map(|_| DeviceSecrets::generate(rng));
+    let secrets = candidates.find(|secrets| Some(secrets.id()) > max_live_id);
+    secrets.unwrap_or_else(|| DeviceSecrets::generate(rng))
+}
+
+/// Describes the devices of `log` that nobody has revoked and that exceed the limit.
+pub(super) fn describe_excess_devices(log: &UserLog) -> Option<String> {
+    let devices = log.devices().iter().filter(|device| !device.is_revoked);
+    let ids = Vec::from_iter(devices.skip(MAX_LIVE_DEVICES).map(|device| device.id.to_string()));
+    (!ids.is_empty()).then(|| {
+        format!(
+            "the user has more than {MAX_LIVE_DEVICES} devices, so {} cannot read or send; revoke \
+             another device, or reset",
+            ids.join(", ")
+        )
+    })
 }
 
 impl Transaction<'_> {

@@ -20,7 +20,8 @@ pub struct Identity {
     pub link_request: Option<String>,
     /// Whether this device knows that it was revoked. It can then only read, export and import.
     pub is_revoked: bool,
-    /// Why the user should check its devices: a reset or recovery has lost against another by the clock.
+    /// Why the user should check its devices: a reset or recovery has lost against another by the clock,
+    /// or it has too many.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
 }

@@ -127,16 +127,16 @@ impl Device {
         self.exclude(move |engine| engine.reset_devices(&recovery_key, &kept)).await
     }
 
-    /// Calls [`Engine::get_min_recovery_time`] after a lookup. Use it on a temporary device, and give
-    /// [`Engine::recover_user`] a clock that is not behind the result, a time since 1970.
-    pub async fn look_up_recovery_time(
+    /// Calls [`Engine::find_user_log`] after a lookup. Use it on a temporary device, and give the
+    /// result to [`Engine::recover_checked_user`].
+    pub async fn look_up_user_log(
         &self,
         recovery_key: String,
-    ) -> Result<std::time::Duration, Error> {
+    ) -> Result<Option<hoska_group::UserLog>, Error> {
         let key = recovery_key.clone();
         let precondition = self.call(move |engine| engine.prepare_recovery(&key)).await?;
         self.wait_for_precondition(precondition).await?;
-        self.call(move |engine| engine.get_min_recovery_time(&recovery_key)).await
+        self.call(move |engine| engine.find_user_log(&recovery_key)).await
     }
 
     /// Like [`Engine::request_rename`], after a wait for reachable relays, so that it is rarely queued.

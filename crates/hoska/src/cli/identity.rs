@@ -1,14 +1,13 @@
 //! `hoska init`, `hoska set-network` and `hoska me`.
 
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use clap::{ArgGroup, Args};
 use hoska::Error;
 use hoska::arguments::parse_name;
 use hoska::server::build_runtime;
 use hoska_device::model::Identity;
-use hoska_device::{Device, DeviceOptions, Engine, Environment, StagedStore};
+use hoska_device::{Device, DeviceOptions, Engine, Environment, StagedStore, UserLog};
 use hoska_wire::Network;
 use serde::Serialize;
 use serde_json::json;
@@ -71,19 +70,19 @@ impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let network = read_network_file(&self.network)?;
         let store = StagedStore::create(&self.data_directory.path)?;
-        let (directory, mut environment) = (store.path(), Environment::default());
+        let (directory, environment) = (store.path(), Environment::default());
         let (mut engine, recovery_key) = match &self.name {
             Some(name) if self.recover => {
                 let recovery_key = read_recovery_key(output)?;
                 let contact = self.previous_contact.as_deref();
-                let min_time = look_up_recovery_time(directory, network.clone(), &recovery_key)?;
-                environment.clock = Box::new(move || SystemTime::now().max(min_time));
-                let engine = Engine::recover_user(
+                let known_log = look_up_user_log(directory, network.clone(), &recovery_key)?;
+                let engine = Engine::recover_checked_user(
                     directory,
                     network,
                     name,
                     &recovery_key,
                     contact,
+                    known_log.as_ref(),
                     environment,
                 )?;
                 (engine, None)
@@ -117,22 +116,22 @@ impl InitCommand {
     }
 }
 
-/// Returns a time after every reset that relays show within five seconds. The user is present now, so
-/// those precede this recovery whatever the clocks say.
-fn look_up_recovery_time(
+/// Returns the user's log as relays show it within five seconds. The user is present now, so its resets
+/// precede this recovery whatever the clocks say.
+fn look_up_user_log(
     parent_directory: &Path,
     network: Network,
     recovery_key: &str,
-) -> Result<SystemTime, Error> {
+) -> Result<Option<UserLog>, Error> {
     let directory = tempfile::tempdir_in(parent_directory)?;
     let engine = Engine::create_unlinked(directory.path(), network, Environment::default())?;
     let device = Device::start(engine, DeviceOptions::default())?;
-    let time = build_runtime()?.block_on(async {
-        let result = device.look_up_recovery_time(recovery_key.to_owned()).await;
+    let log = build_runtime()?.block_on(async {
+        let result = device.look_up_user_log(recovery_key.to_owned()).await;
         device.shutdown().await;
         result
     })?;
-    Ok(UNIX_EPOCH.checked_add(time).unwrap_or(UNIX_EPOCH))
+    Ok(log)
 }
 
 impl SetNetworkCommand {

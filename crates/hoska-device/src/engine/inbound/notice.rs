@@ -34,7 +34,10 @@ impl Transaction<'_> {
         let link = Condition { id: EventId(inbox.0), facet: Facet::LINK };
         match notice {
             Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
-            Notice::Link { contact, .. } if is_linked => self.merge_own_log(&contact.log)?,
+            Notice::Link { contact, .. } if is_linked => {
+                self.receive_further_link(&sender, &contact.log)?
+            }
+            Notice::LinkRefusal => self.receive_link_refusal(sender.derive_id())?,
             Notice::Link { contact, .. } => self.adopt_user(contact)?,
             Notice::UserLog(log) if is_linked => self.receive_log(&log)?,
             Notice::DeviceLabels { log, labels } if is_linked => {

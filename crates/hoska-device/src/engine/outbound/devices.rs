@@ -1,7 +1,8 @@
 //! Linking and revoking the user's devices.
 
 use hoska_group::{
-    LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RecoveryInbox, RevocationInbox, UserLog,
+    DeviceKeys, LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RecoveryInbox,
+    RevocationInbox, UserLog,
 };
 use hoska_wire::Topic;
 
@@ -52,23 +53,49 @@ impl Engine {
     /// From now on this device seals nothing that the sibling can read. Each group gets the
     /// revocation when it is synced or exported, so that the sibling's saved events stand.
     pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let signer = transaction.get_signer()?;
-            let mut log = signer.contact.log.clone();
-            match log.find_device(device_id) {
-                None => return Err(Error::from_unknown_id("device", device_id)),
-                Some(device) if device.is_revoked => return Ok(()),
-                Some(_) => {}
-            }
-            log.revoke_device(LogSigner::Device(&signer.secrets), device_id)
-                .map_err(convert_log_error)?;
-            transaction.track_revocation(device_id)?;
-            transaction.publish_exclusion(log)
-        })
+        self.transact(|transaction| transaction.revoke_device(device_id))
     }
 }
 
 impl Transaction<'_> {
+    fn revoke_device(&mut self, device_id: DeviceId) -> Result<(), Error> {
+        let signer = self.get_signer()?;
+        let mut log = signer.contact.log.clone();
+        match log.find_device(device_id) {
+            None => return Err(Error::from_unknown_id("device", device_id)),
+            Some(device) if device.is_revoked => return Ok(()),
+            Some(_) => {}
+        }
+        log.revoke_device(LogSigner::Device(&signer.secrets), device_id)
+            .map_err(convert_log_error)?;
+        self.track_revocation(device_id)?;
+        self.publish_exclusion(log)
+    }
+
+    /// Handles a link of this device, which has a user already. Another user cannot know that.
+    pub fn receive_further_link(
+        &mut self,
+        linker: &DeviceKeys,
+        log: &UserLog,
+    ) -> Result<(), Error> {
+        match log.user_id() == self.get_user_id()? {
+            true => self.merge_own_log(log),
+            false => self.send_notice(linker, &Notice::LinkRefusal),
+        }
+    }
+
+    /// Revokes `sender` if it is a live sibling, so that it gets no further key of this user.
+    pub fn receive_link_refusal(&mut self, sender: DeviceId) -> Result<(), Error> {
+        if !self.memory.contact.as_ref().is_some_and(|own| own.log.is_live(sender)) {
+            return Ok(());
+        }
+        match self.revoke_device(sender) {
+            // This device is not live, or the log is full.
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
+    }
+
     /// Fails if a group has `device` as another user's. It would stay with that user, and get the keys
     /// of this one.
     fn check_device_is_unused(&mut self, device: DeviceId) -> Result<(), Error> {

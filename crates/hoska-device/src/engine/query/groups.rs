@@ -11,6 +11,7 @@ use hoska_wire::Topic;
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::inbound::Blocker;
+use crate::engine::recovery::describe_excess_devices;
 use crate::engine::transaction::Transaction;
 use crate::model::{
     DroppedUser, GroupDetails, GroupId, GroupSummary, Identity, Member, Membership,
@@ -31,7 +32,7 @@ impl Engine {
             }),
             link_request: contact.is_none().then(|| secrets.to_link_request().to_string()),
             is_revoked: self.memory.is_revoked(),
-            warning,
+            warning: warning.or_else(|| describe_excess_devices(&contact?.log)),
         })
     }
 

@@ -79,3 +79,58 @@ fn user_whose_log_is_full_recovers() {
     relay.connect(&mut [&mut alice]);
     assert_eq!(alice.get_texts(group), ["recovered"]);
 }
+
+/// Returns a group, alice, bob's 24 devices by ascending ID, and his recovery key.
+fn fill_devices(relay: &mut Relay) -> (GroupId, Peer, Vec<Peer>, String) {
+    let (mut alice, (mut phone, recovery_key)) =
+        (Peer::create_user("alice"), Peer::create_recoverable_user("bob"));
+    let names = (1..MAX_LIVE_DEVICES).map(|index| format!("sibling {index}"));
+    let mut devices = Vec::from_iter(names.map(|name| phone.link_sibling(&name)));
+    let group = create_group(relay, &mut alice, &mut [&mut phone]);
+    devices.push(phone);
+    let devices = devices.into_iter().map(|mut device| (device.get_device_id(), device));
+    let devices = std::collections::BTreeMap::from_iter(devices).into_values().collect();
+    (group, alice, devices, recovery_key)
+}
+
+#[test]
+fn recovery_after_a_lookup_displaces_no_device_and_joins_after_a_revocation_or_reset() {
+    for is_reset in [false, true] {
+        let relay = &mut Relay::default();
+        let (group, mut alice, mut devices, recovery_key) = fill_devices(relay);
+        let mut last = devices.pop().unwrap();
+        relay.connect(&mut [&mut last]);
+        let Contact { log, .. } = last.get_contact().parse().unwrap();
+        let (directory, mut recovered) =
+            (tempfile::tempdir().unwrap(), Peer::create_unlinked("replaced"));
+        let (path, environment) = (directory.path(), build_environment("recovered"));
+        let (network, key) = (build_network(), &recovery_key);
+        *recovered =
+            Engine::recover_checked_user(path, network, "bob", key, None, Some(&log), environment)
+                .unwrap();
+        assert!(recovered.get_identity().unwrap().warning.unwrap().contains("24 devices"));
+        relay.connect(&mut [&mut recovered, &mut alice, &mut last]);
+        save_text(relay, group, &mut last, "kept");
+        match is_reset {
+            true => recovered.reset_devices(&recovery_key, &[]).unwrap(),
+            false => last.revoke_device(devices[0].get_device_id()).unwrap(),
+        }
+        relay.connect(&mut [&mut recovered, &mut alice, &mut last]);
+        assert_eq!(get_membership(&mut recovered, group), Membership::Member);
+        assert_eq!(recovered.get_texts(group), ["kept"]);
+        assert_eq!(recovered.get_identity().unwrap().warning, None);
+    }
+}
+
+/// N56; see `journal/bug-twenty-fifth-device.md`.
+#[test]
+#[should_panic = "the recovery displaces a device"]
+fn recovery_without_a_lookup_displaces_no_device() {
+    let relay = &mut Relay::default();
+    let (group, mut alice, mut devices, recovery_key) = fill_devices(relay);
+    let mut last = devices.pop().unwrap();
+    relay.connect(&mut [&mut Peer::recover("bob", &recovery_key), &mut alice, &mut last]);
+    let is_member = get_membership(&mut last, group) == Membership::Member;
+    assert!(is_member || last.get_identity().unwrap().warning.is_some());
+    assert!(is_member, "the recovery displaces a device");
+}

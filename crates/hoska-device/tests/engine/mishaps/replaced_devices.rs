@@ -254,3 +254,21 @@ fn reset_is_unsaved_until_the_device_has_found_the_groups_of_its_user() {
     assert_eq!(count_unsaved(&mut laptop), 0);
     super::lost_phones::check_is_excluded(relay, group, &mut carol, &mut phone);
 }
+
+#[test]
+fn device_that_belongs_to_another_user_refuses_a_link_and_is_revoked() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut carol, &mut [&mut bob]);
+    let mut laptop = Peer::create_unlinked("laptop");
+    let request = laptop.get_identity().unwrap().link_request.unwrap();
+    for user in [&mut alice, &mut bob] {
+        user.link_device(&request).unwrap();
+        relay.connect(&mut [user, &mut laptop, &mut carol]);
+    }
+    let id = laptop.get_device_id();
+    let has_laptop =
+        |contact: &str| contact.parse::<hoska_group::Contact>().unwrap().log.is_live(id);
+    assert!(has_laptop(&alice.get_contact()) && has_laptop(&laptop.get_contact()));
+    assert!(!carol.get_group(group).unwrap().members.iter().any(|it| has_laptop(&it.contact)));
+}

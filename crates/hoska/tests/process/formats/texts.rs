@@ -56,7 +56,11 @@ impl IdentityTexts {
 
         let group_id = other_user.create_group_with("Contacts", &[]);
         other_user.add_members(group_id, vec![user.contact.clone()], Role::Member).unwrap();
-        let members = other_user.get_group(group_id).unwrap().members;
-        assert!(members.iter().any(|member| member.user_id == user.user_id), "{members:?}");
+        // A migrated store queues the addition until a sync.
+        let group = other_user.get_group(group_id).unwrap();
+        let queued_ids =
+            group.queued_changes.iter().filter(|it| it.error.is_none()).map(|it| it.user_id);
+        let mut user_ids = group.members.iter().map(|member| member.user_id).chain(queued_ids);
+        assert!(user_ids.any(|id| id == user.user_id), "{group:?}");
     }
 }

@@ -46,8 +46,10 @@ CREATE TABLE displaced_logs (
 ) STRICT;
 CREATE INDEX displaced_logs_by_user ON displaced_logs (user);
 
--- One row once a relay has sent an event or answered an upload.
+-- One row once a relay has sent an event or answered an upload. An earlier store has no record of that,
+-- and counts as one that uses relays. A new store has no profile yet.
 CREATE TABLE relay_contacts (id INTEGER PRIMARY KEY) STRICT;
+INSERT INTO relay_contacts SELECT 1 FROM profile;
 
 -- The devices that this device's last reset did not keep, and a reset or recovery of a later time has.
 CREATE TABLE unexcluded_devices (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
