@@ -40,6 +40,8 @@ pub(super) struct Session {
     /// The heartbeats since the last other frame.
     pub heartbeat_count: u8,
     pub last_write: Time,
+    /// The last write that the sweep has started. The answers to pings do not count.
+    last_sweep_write: Time,
     pub requests: Box<RequestState>,
 }
 
@@ -104,6 +106,7 @@ impl Session {
             heartbeat_intervals: [MAX_HEARTBEAT_INTERVAL; 2],
             heartbeat_count: 0,
             last_write: now,
+            last_sweep_write: now,
             requests,
         }
     }
@@ -149,8 +152,9 @@ impl Shard {
                     }
                     // A busy connection is written at each turn, so it is never this quiet.
                     let is_quiet = session.heartbeat_count > 0
-                        || now > session.last_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
+                        || now > session.last_sweep_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
                     if is_silent || ((is_announce_turn || is_quiet) && !session.outbox.is_empty()) {
+                        session.last_sweep_write = now;
                         self.scheduler.write_now(connection, &mut session.write_state, now);
                     }
                 }

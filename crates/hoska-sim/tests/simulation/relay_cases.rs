@@ -113,6 +113,18 @@ fn last_event_arrives_although_the_edge_omits_it() {
 }
 
 #[test]
+fn ping_of_an_idle_standby_delays_no_announcement() {
+    for wait_ms in (0..5000).step_by(500) {
+        let mut run = Run::start(2, 2);
+        run.wait(wait_ms);
+        run.apply(Step::Pause(Relay(run.find_edge(1).unwrap())));
+        let message = run.send(0);
+        let delay = run.wait_until(|run| run.is_applied(1, message));
+        assert!(delay < Duration::from_secs(2), "{delay:?} after {wait_ms} ms");
+    }
+}
+
+#[test]
 fn silent_edge_is_replaced_within_two_seconds() {
     let mut run = Run::start(2, 2);
     run.apply(Step::Pause(Relay(run.find_edge(1).unwrap())));
