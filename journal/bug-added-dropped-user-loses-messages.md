@@ -1,6 +1,6 @@
 # Adding a dropped user forfeits its missed messages
 
-Row N115, rank 1. Status: fixed, except after a removal or leave that is undecided.
+Row N115, rank 1. Status: fixed.
 
 **Found by** an independent tester (a model) of the leads. `group add` succeeded without the five missed messages, and `readmit` was then refused.
 
@@ -12,7 +12,13 @@ Row N115, rank 1. Status: fixed, except after a removal or leave that is undecid
 
 **Cost.** One more command for the admin.
 
-**What remains.** If an admin has rejected the removal that dropped a user, the addition restores the absence. If that removal or leave is still undecided, it may be genuine, and the user cannot be removed again. I refused that addition too, which failed
-`addition_restores_no_absence_after_…`: the only way back in was then a readmission, which gives a really removed user everything since. So it is added without the absence, and an admin who wants that restored readmits.
+**After a void removal or leave.** If an admin has rejected the removal that dropped a user, the addition restores the absence. If that removal or leave is still undecided, it may be genuine, and the user cannot be removed again. I refused that addition too, which failed
+`addition_restores_no_absence_after_…`: the only way back in was then a readmission, which gives a really removed user everything since. So it is added without the absence.
 
-**Tests.** `addition_that_would_forfeit_…` and `addition_of_a_user_whom_…`; the script `followup/added_dropped_user_loses_missed_messages`. One test that added such a user now expects the refusal, removes it and adds it, and keeps its assertion.
+That absence was then lost, because a member is not dropped. It is now derived from the events (`Group::list_absences`): a removal or leave that is void, and that no restoration covers. If a later decision rejects it, a synced admin
+restores the absence by itself, so the order of the addition and the decision no longer matters. If the decision accepts it, there is no absence. If it stays undecided, as after a genuine leave that a stale revocation voids, `readmit`
+accepts the member. A later valid removal ends the earlier grants too, so no restoration spans one. The automatic case needs a removal that was undecided in the grant's past, so an upgrade restores nothing that an admin had left out on purpose.
+
+A holder that had answered with only a control key also ignored the request for the secret for ten minutes. A restoration now clears that user's answers.
+
+**Tests.** `mishaps/absences.rs`, `addition_that_would_forfeit_…` and `addition_of_a_user_whom_…`; the script `followup/added_dropped_user_loses_missed_messages`. One test that added such a user now expects the refusal, removes it and adds it, and keeps its assertion.

@@ -1,11 +1,12 @@
 # The documented undo of a creator's leave does not work
 
-Row N66, rank 3. Status: the documents were wrong, and are corrected.
+Row N66, rank 3. Status: open.
 
 **Found by** an independent tester (a model) of membership. A connected laptop revoked the phone that had left, and the creator stayed `removed`.
 
 **Cause.** Only a revocation that is concurrent with the leave disowns it, and a connected device applies the leave first.
 
-**Fix.** None in the product: an undo that always works would let a departed creator void every later removal of itself, which is K3 at will. The documents and the command's help no longer offer it.
+**Why it stays open.** The undo conflicts with the promise that a saved removal binds. Two histories have the same events: a thief leaves with the creator's phone and the owner revokes it; or the creator leaves, the members write on
+without it, and it revokes its own phone to return. An undo that always works is therefore [K3](bug-creator-returns-by-a-stale-revocation.md) at will. Of the two failures, this one leaks nothing, and an admin can add the creator again.
 
-**Tests.** None. The script `membership/creator_cannot_undo_leave` asserted the withdrawn sentence, and is deleted, as its report proposed.
+**Test.** Expected to fail: the script `membership/creator_cannot_undo_leave`. It was once deleted together with the sentence that it checks, which left the promise unchecked.

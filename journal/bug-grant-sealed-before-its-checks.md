@@ -19,4 +19,7 @@ I also dropped queued invitations of devices that were no longer live. The simul
 **Cost.** Offline changes show in `queued_changes` instead of the members. Open: an export or a LAN peer seals without relays, and cannot tell a current contact from one whose revocation is elsewhere. An offline removal or rename carries a pending
 link. A lookup that ends with only one path still counts as answered. A leave with the recovery key promotes at once.
 
-**Tests.** `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.
+A member that [takes over an unconfirmed grant](bug-joiner-is-never-invited.md) looks up its users. So a revoked device in an exported addition is excluded once a member has been connected for its turn, even if the admin never connects. Holding
+every member's drafts until a confirmation would close the rest for connected senders, but each would then wait for a lookup after every addition whose confirmation is in flight, or 250 lookups after a roster.
+
+**Tests.** Expected to fail: `saved_revocation_binds_a_member_right_after_…` and `exported_addition_shows_a_revoked_device_…`. Passing: `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.

@@ -25,4 +25,4 @@ new one (`device_that_is_recovered_after_an_offline_reset_stays_a_member`). So i
 **Cost.** `init --recover` connects, and takes 5 s if no relay answers. A rightful later recovery causes the warning too. Still silent: a reset that keeps a device, and has a later time than a sibling's revocation of that device.
 It looks like the return of a found phone.
 
-**Tests.** `mishaps/wrong_clocks.rs`; the script `membership/recovery_with_slow_clock_is_revoked`.
+**Tests.** `mishaps/wrong_clocks.rs`; the script `membership/recovery_with_slow_clock_is_revoked`. Expected to fail: `offline_reset_with_a_slow_clock_…` and `offline_recovery_with_a_slow_clock_…`.

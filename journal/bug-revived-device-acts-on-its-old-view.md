@@ -22,4 +22,4 @@ stale branch, or give a revived one only the key of its revocation, while no hon
 with an error, and `remove-everywhere` is queued until the admission. A last admin whose members are all gone therefore stays pending, and must start a new group. An admitting key also looks the same from an honest member and from a removed one with
 an old store, because the removal is behind keys that the device lacks.
 
-**Tests.** `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.
+**Tests.** `removed_member_with_an_old_store_cannot_admit_a_recovered_device`, which is expected to fail; `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.

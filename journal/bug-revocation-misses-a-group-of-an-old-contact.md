@@ -7,7 +7,7 @@ Row K10, rank 2. Status: open.
 **Cause.** The grant left no entry in the [sibling inbox](sibling-inbox.md): its contact is from 0.1.0 and has no sibling key, or the granter exported it and never connected.
 
 **What narrows it.** The granter [looks up the user again](bug-grant-uploaded-late-misses-a-reset.md) once the grant is saved, so the revocation must come after that. An admin also looks up every member once when it
-upgrades a store of 0.1.0, and writes the missing entries for those that have a key by then.
+upgrades a store of 0.1.0, and writes the missing entries for those that have a key by then. If the granter never connects, [another member](bug-joiner-is-never-invited.md) looks up the user and writes the entry.
 
 **Two histories give the revoking device the same events:** nobody has added its user, or somebody has told only the lost device. So it can neither reach the group nor fail with an error. The members likewise cannot tell a
 dormant device from a revoked one without asking again.

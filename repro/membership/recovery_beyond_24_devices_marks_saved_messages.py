@@ -15,7 +15,6 @@ from support import (
     link_sibling,
     poll_until,
     recover_user,
-    restart_device,
     run_scenario,
     send_saved,
     wait_for_membership,
@@ -38,21 +37,17 @@ def run_recovery(cluster: Cluster) -> tuple[object, object]:
     for device in devices:
         send_saved(device, group_id, device.name)
     wait_for_uploads(*devices)
-    highest_id = max(get_device_id(device) for device in devices)
+    last_device = max(devices, key=get_device_id)
     for device in devices:
         device.stop()
 
-    # In 1 of 25 attempts the new device has the highest ID, and is itself the one that is excluded.
-    for attempt in range(10):
-        recovered = recover_user(cluster, first_device, f"recovered-{attempt}").start(offline=True)
-        if get_device_id(recovered) < highest_id:
-            break
-        recovered.stop()
-    restart_device(recovered)
+    recovered = recover_user(cluster, first_device, "recovered").start()
+    last_device.start()
     poll_until(lambda: get_membership(recovered, group_id) == "member", 20)
     time.sleep(8)
     marked = [text for text, is_marked in get_marks(admin, group_id).items() if is_marked]
-    return {"marked": []}, {"marked": marked}
+    membership = get_membership(last_device, group_id)
+    return {"marked": [], "membership": "member"}, {"marked": marked, "membership": membership}
 
 
 run_scenario(run_recovery)

@@ -36,3 +36,23 @@ pub fn migrate(transaction: &Connection, version: u32) -> rusqlite::Result<()> {
     }
     transaction.pragma_update(None, "user_version", FORMAT_VERSION)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_migrated_store_starts_as_one_that_uses_relays() {
+        for version in 0..FORMAT_VERSION {
+            let store = Connection::open_in_memory().unwrap();
+            let scripts = MIGRATIONS.iter().take(version as usize).copied().flatten();
+            scripts.for_each(|script| store.execute_batch(script).unwrap());
+            if version > 0 {
+                store.execute("INSERT INTO profile VALUES (x'', x'', x'')", []).unwrap();
+            }
+            migrate(&store, version).unwrap();
+            let uses_relays = store.prepare("SELECT 1 FROM relay_contacts").unwrap().exists([]);
+            assert_eq!(uses_relays.unwrap(), version > 0, "version {version}");
+        }
+    }
+}
