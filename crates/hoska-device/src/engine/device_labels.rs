@@ -41,7 +41,10 @@ impl Engine {
             {
                 return Err(Error::from_unknown_id("device", device_id));
             }
-            if transaction.memory.is_revoked() {
+            // A device that only exceeds the limit of live devices can name itself.
+            let own_entry = contact.and_then(|own| own.log.find_device(own_id));
+            let may_name_itself = own_entry.is_some_and(|device| !device.is_revoked);
+            if transaction.memory.is_revoked() && !(device_id == own_id && may_name_itself) {
                 return Err(Error::from_revocation());
             }
             let mut label = transaction.get_label(device_id)?;

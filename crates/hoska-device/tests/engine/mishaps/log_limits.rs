@@ -109,6 +109,8 @@ fn recovery_after_a_lookup_displaces_no_device_and_joins_after_a_revocation_or_r
             Engine::recover_checked_user(path, network, "bob", key, None, Some(&log), environment)
                 .unwrap();
         assert!(recovered.get_identity().unwrap().warning.unwrap().contains("24 devices"));
+        let device_id = recovered.get_device_id();
+        recovered.rename_device(device_id, "laptop").unwrap();
         relay.connect(&mut [&mut recovered, &mut alice, &mut last]);
         save_text(relay, group, &mut last, "kept");
         match is_reset {
