@@ -8,6 +8,9 @@ No row, rank 3. Status: fixed.
 
 **Fix.** Only the writes that the sweep starts count (`shard/session.rs`). My first guess was a false failover at the join, which the frames ruled out.
 
+Prompt announcements also start the fetches of a flooded edge's events sooner, and `draft_is_sealed_while_live_events_exceed_the_downlink` then took 5.05 s of its 5. While drafts wait, downloads of messages now pause from the first late
+sample of a live stream, and not only once its connection is closed.
+
 **Cost.** One more time per connection, and at most one more write in 2.5 s to a connection that only gets responses.
 
 **Test.** `ping_of_an_idle_standby_delays_no_announcement` tries ten phases.

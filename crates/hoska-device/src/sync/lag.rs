@@ -44,9 +44,14 @@ impl LagMeter {
         }
     }
 
+    /// Returns whether the queue of the last sample has exceeded the limit, and may not have drained.
+    pub fn has_queue(&self, now: Time) -> bool {
+        self.excess_period.is_some_and(|(_, end)| now < end + self.lag)
+    }
+
     /// Returns whether a queue persists. The frames that a stall has delayed arrive together instead.
     pub fn is_lagging(&self, now: Time) -> bool {
-        self.excess_period
-            .is_some_and(|(start, end)| end >= start + MIN_TIMEOUT && now < end + self.lag)
+        self.has_queue(now)
+            && self.excess_period.is_some_and(|(start, end)| end >= start + MIN_TIMEOUT)
     }
 }

@@ -236,6 +236,11 @@ impl Link {
         self.has_been_fast && self.is_receiving && now >= start_time + LONG_FRAME_TIME
     }
 
+    /// Like [`Self::is_lagging`], from the first late sample on.
+    pub fn has_live_queue(&self, now: Time) -> bool {
+        self.lag_meter.as_ref().is_some_and(|meter| meter.has_queue(now))
+    }
+
     fn has_heartbeats(&self) -> bool {
         !self.intervals[0].is_zero()
     }

@@ -152,7 +152,8 @@ impl Shard {
                     }
                     // A busy connection is written at each turn, so it is never this quiet.
                     let is_quiet = session.heartbeat_count > 0
-                        || now > session.last_sweep_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
+                        || now
+                            > session.last_sweep_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
                     if is_silent || ((is_announce_turn || is_quiet) && !session.outbox.is_empty()) {
                         session.last_sweep_write = now;
                         self.scheduler.write_now(connection, &mut session.write_state, now);

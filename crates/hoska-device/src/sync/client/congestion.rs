@@ -54,7 +54,10 @@ impl Client {
             }
         }
         self.pause_end_time = self.get_pause_end_time(now).filter(|time| now < *time);
-        self.reconciler.is_paused = self.pause_end_time.is_some();
+        // Fetches of the announced events would put a second copy of that queue before the answers.
+        let mut links = self.sessions.keys().filter_map(|id| self.links.get(*id));
+        self.reconciler.is_paused = self.pause_end_time.is_some()
+            || (has_drafts && links.any(|link| link.has_live_queue(now)));
     }
 
     pub(super) fn get_pause_end_time(&self, now: Time) -> Option<Time> {
