@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
 use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLog};
-use hoska_wire::envelope::Preamble;
+use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use super::transaction::{Facet, Transaction};
@@ -142,15 +142,24 @@ impl Transaction<'_> {
             (topic.0, Class::Control as u8, epoch, MAX_PREFETCHED_COUNT),
             |row| row.get(0),
         )?;
-        let (mut ids, mut row_budget) = (Vec::new(), MAX_SCANNED_COUNT);
+        let (mut entries, mut row_budget) = (Vec::new(), MAX_SCANNED_COUNT);
         for prefix in prefixes {
             let events = self.gate.list_expired(&prefix, row_budget)?;
             row_budget -= events.len();
-            let to_id = |(id, head): (_, Vec<u8>)| find_control_epoch(topic, id, &head).map(|_| id);
-            ids.extend(events.into_iter().filter_map(to_id));
+            let to_entry = |(id, head): (_, Vec<u8>)| {
+                let is_under_key = Preamble::parse(id, &head).ok()?.seal_kind == SealKind::Member;
+                Some((find_control_epoch(topic, id, &head)?, is_under_key, id))
+            };
+            entries.extend(events.into_iter().filter_map(to_entry));
         }
-        ids.truncate(MAX_PREFETCHED_COUNT);
-        Ok(ids)
+        entries.truncate(MAX_PREFETCHED_COUNT);
+        // A joiner opens the keys from its own one backwards. After that, events that arrive in causal
+        // order apply at once, where others would displace each other from the held set.
+        if self.find_group(topic)?.is_some() {
+            entries.sort_unstable();
+        }
+        // A fetch requests its last IDs first.
+        Ok(entries.into_iter().rev().map(|(_, _, id)| id).collect())
     }
 
     pub fn answer_request(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {
