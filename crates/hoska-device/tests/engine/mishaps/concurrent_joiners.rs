@@ -263,11 +263,14 @@ fn offline_removals_count_as_unsaved_until_a_newer_member_can_open_them() {
     alice.remove(group, &mut other);
     alice.remove(group, &mut mallory);
     set_relays(&mut alice, &[1, 2, 3]);
-    report_receipts(&mut alice, Class::Control, usize::MAX, &[1, 2]);
+    // The receipts of invitations queue a confirmation.
+    let save_uploads =
+        |peer: &mut Peer| while report_receipts(peer, Class::Control, usize::MAX, &[1, 2]) > 0 {};
+    save_uploads(&mut alice);
     assert_eq!(alice.get_status().unwrap().unsaved, 1);
     alice.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
     alice.finish_sync(group);
-    report_receipts(&mut alice, Class::Control, usize::MAX, &[1, 2]);
+    save_uploads(&mut alice);
     assert_eq!(alice.get_status().unwrap().unsaved, 0);
     carol.pull(&mut alice);
     assert_eq!(carol.get_member_names(group), ["alice", "bob", "carol"]);
