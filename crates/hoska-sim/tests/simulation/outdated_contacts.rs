@@ -141,7 +141,6 @@ fn connected_admin_finds_the_revocation_despite_one_fault() {
             0 => Step::Grant { device: ADMIN, group: 0, target: PHONE, is_admin: false },
             _ => Step::CreateGroup { device: ADMIN, targets: vec![PHONE], is_direct: true },
         });
-        // The simulator checks the roster only for a grant that is sealed in its call.
         let group_id = run.get_group_id(0);
         let is_queued = !run.engine(ADMIN).get_group(group_id).unwrap().queued_changes.is_empty();
         if is_queued {
@@ -149,7 +148,7 @@ fn connected_admin_finds_the_revocation_despite_one_fault() {
             assert!(!run.is_in_roster(ADMIN, 0, PHONE));
         }
         let checked_count = run.finish().get_count("revoked devices that a grant must exclude");
-        assert_eq!(checked_count, u64::from(!is_queued));
+        assert_eq!(checked_count, 1);
     }
 }
 
