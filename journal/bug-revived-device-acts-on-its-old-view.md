@@ -23,3 +23,4 @@ with an error, and `remove-everywhere` is queued until the admission. A last adm
 an old store, because the removal is behind keys that the device lacks.
 
 **Tests.** `removed_member_with_an_old_store_cannot_admit_a_recovered_device`, which is expected to fail; `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.
+The simulator found the wait for a member that never returns with seed 53001029, which is `open-violations/revived-device-waits-for-a-destroyed-member`.
