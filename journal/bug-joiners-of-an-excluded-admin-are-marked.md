@@ -7,7 +7,7 @@ without the grant. The message stayed marked. An exported removal of an admin ha
 
 **Cause.** A user with only void grants had one cutoff, which covered nothing. That the decider lacked a grant is no evidence against the messages under it.
 
-**Fix.** Such a user has the cutoffs of the exclusions that void its grants, and their authors list its messages. So it can post unmarked exactly as long as its granter can. Stored cutoffs list none of its messages,
+**Fix.** Such a user has the cutoffs of the exclusions that void its grants, and their authors list its messages. So it can post unmarked no longer than its granter can. Stored cutoffs list none of its messages,
 and lift only the marks under their `unread_keys`.
 
 **A mistake of mine.** The first version marked nothing while such an exclusion had no cutoff. I extended the goals test to accomplices, and its seed 1610 failed: a leave outside the frontier never gets a cutoff.
@@ -17,7 +17,11 @@ the ratification (seed 1051002177), so such a ratification suffices too.
 **Rejected.** Ratifying only after a confirmed sync would keep the user too. It would also admit every accomplice that the target adds during the outage, and share the missed keys. So the user is
 still dropped and told (K29), which the simulator reports as `SavedStands` in rare seeds.
 
-**Cost.** An accomplice's messages that are saved before the final cutoff are not marked. With a backdated clock, it posts unmarked while there is only a provisional one. A cutoff has about 70 more bytes per such device.
+**A regression.** An independent tester (a model) of this fix showed that the final cutoff lifted the marks of an accomplice who was added while two relays were down. A cutoff now lists only the messages of
+such a user that are not marked yet (`final_cutoff_lifts_no_mark_of_a_user_who_was_added_after_the_ratification`, `repro/membership/final_cutoff_unmarks_a_late_accomplice`). So what an honest joiner writes later in a
+partition stays marked until its readmission.
+
+**Cost.** An accomplice's message is not marked if it arrives before the final cutoff, and its time is below that of any provisional one. A cutoff has about 70 more bytes per such device.
 
 **Left.** A demotion has no cutoff. Authoring one when a grant turns up would let the demoted member choose the time. A user with an earlier, ended membership is judged by that removal.
 

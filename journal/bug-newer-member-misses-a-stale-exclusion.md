@@ -8,7 +8,9 @@ Rank 1. Status: fixed for revocations and for the status; open for a second remo
 
 **Fix.** A revocation that is carried without a sync also goes to the group's inbox, which every member reads before it seals. A removal or demotion counts as unsaved until its group is synced, and then so does the merging key.
 
-**Left.** A second removal that a courier saves, or that is uploaded just before the link fails.
+In the first version an export ended that wait, which an independent tester (a model) of the fix showed (`repro/membership/export_ends_the_wait_for_a_merging_key`).
+
+**Left.** A removal after another offline exclusion, if a courier saves it or it is uploaded just before the link fails.
 
 | Rejected | Why |
 |---|---|

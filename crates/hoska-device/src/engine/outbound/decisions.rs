@@ -1,9 +1,12 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use hoska_group::{Decision, DecisionOptions, Group, LastSeen, MAX_MEMBERS, SyncProgress, UserId};
+use hoska_group::{
+    Author, Decision, DecisionOptions, Group, LastSeen, MAX_MEMBERS, SyncProgress, UserId,
+};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
+use crate::engine::store::chains::get_previous_link;
 use crate::engine::transaction::{Facet, Transaction};
 
 /// A cutoff with this many entries lists no further user, because its target can add any number.
@@ -120,7 +123,7 @@ impl Transaction<'_> {
             let users = self.get_joined_group(topic)?.list_dependent_users(decision, &distrusted);
             for user in users.into_iter().take(MAX_MEMBERS) {
                 if last_seen.len() < MAX_LAST_SEEN_COUNT {
-                    last_seen.extend(self.list_covered_messages(topic, user)?);
+                    last_seen.extend(self.list_unmarked_messages(topic, user)?);
                 }
             }
             decisions.push((decision.clone(), last_seen));
@@ -152,6 +155,36 @@ impl Transaction<'_> {
             group.cover_epochs(user, epoch, &mut last_seen);
         }
         Ok(last_seen)
+    }
+
+    /// Like [`Self::list_covered_messages`], but each chain ends at its last unmarked message. A `user`
+    /// with a void grant may be an accomplice, so only its admission lifts a mark.
+    fn list_unmarked_messages(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<Vec<LastSeen>, Error> {
+        self.update_late_marks()?;
+        let (mut tips, mut gaps, mut has_marks) = (Vec::new(), Vec::new(), false);
+        for entry in self.list_covered_messages(topic, user)? {
+            let (author, mut link) =
+                (Author { user, device: entry.device }, Some((entry.sequence, entry.id)));
+            while let Some((sequence, id)) = link.take() {
+                match self.find_link(topic, author, (sequence, id))? {
+                    Some(message) if self.is_marked_late(id)? => {
+                        (link, has_marks) = (get_previous_link(&message.body), true);
+                    }
+                    Some(_) => tips.push(LastSeen { sequence, id, ..entry }),
+                    None => gaps.extend((id == entry.id).then_some(entry)),
+                }
+            }
+        }
+        // A gap or bound above the remaining tips would cover the marked messages before it.
+        gaps.retain(|gap| {
+            !has_marks
+                || tips.iter().any(|tip| tip.device == gap.device && tip.sequence > gap.sequence)
+        });
+        Ok([tips, gaps].concat())
     }
 
     /// Lists the key events that this device cannot open, or that have messages which it cannot read.

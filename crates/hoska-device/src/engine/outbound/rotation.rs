@@ -230,9 +230,11 @@ impl Transaction<'_> {
     }
 
     pub(super) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
+        // Only relays can show whether an exclusion by this device needs a merging key.
         self.gate.execute(
-            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation",
-            [topic.0],
+            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation
+             AND (? OR topic NOT IN (SELECT topic FROM reviews WHERE is_local))",
+            (topic.0, self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly),
         )?;
         if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
             return Ok(());

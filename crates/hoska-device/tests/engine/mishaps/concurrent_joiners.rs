@@ -262,6 +262,7 @@ fn offline_removals_count_as_unsaved_until_a_newer_member_can_open_them() {
     add_member(relay, group, &mut bob, &mut carol, Role::Member);
     alice.remove(group, &mut other);
     alice.remove(group, &mut mallory);
+    alice.export();
     set_relays(&mut alice, &[1, 2, 3]);
     // The receipts of invitations queue a confirmation.
     let save_uploads =

@@ -263,3 +263,25 @@ fn second_offline_revocation_does_not_move_the_time_of_the_first() {
     assert_eq!(bob.get_texts(group), ["late"]);
     assert_eq!(bob.get_late_texts(group), ["late"], "second revocation");
 }
+
+#[test]
+fn final_cutoff_lifts_no_mark_of_a_user_who_was_added_after_the_ratification() {
+    let (clock, relay) = (Clock::new(), &mut Relay::default());
+    let [mut alice, mut admin, mut mallory] =
+        ["alice", "admin", "mallory"].map(|name| clock.restart(Peer::create_user(name), 0));
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    alice.remove(group, &mut admin);
+    alice.export();
+    // As while two relays are down, the sync confirms no history.
+    for _ in 0..3 {
+        alice.mark_synced(group);
+        alice.finish_work();
+    }
+    clock.advance(1);
+    add_member(relay, group, &mut admin, &mut mallory, Role::Member);
+    save_text(relay, group, &mut mallory, "late");
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.get_member_names(group), ["alice"]);
+    assert_eq!(alice.get_late_texts(group), ["late"]);
+}
