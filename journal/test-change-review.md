@@ -201,6 +201,22 @@ The lint commit `3c73580` made `failover_with_many_groups_on_2g_is_late` create 
 
 The other reproduction scripts differ from their originals only by formatting, lint fixes and protocol versions. `check/` and `scenarios/` are unchanged.
 
-The seven replacements are applied, with two differences. A device that is excluded without any reset may also stay pending: the first
+Five replacements were applied at once, with two differences. The seniority of a report's sender and the connected author of the late message followed in `14d09d2` and `93dfdb7`.
+A device that is excluded without any reset may also stay pending: the first
 version reported a copy of a revoked device in `connected-admin-admits-a-revoked-device-3008702160`. `may_be_expired` accepts any later
 key, because a sweep can run at any time after the clocks have advanced.
+
+## Changes from `675059f` to `bb3b156`
+
+Another model that wrote none of them read the changes, and found eight weaker checks.
+
+| Check | Defect that it missed | Now |
+|---|---|---|
+| The seeds with long cascades accepted any violation in a run that was also late | Any broken promise in such a run | Only `TenSeconds` (`9c57cb8`) |
+| The simulator did not check queued grants, promotions and readmissions | One that is never sealed | Checked (`14d09d2`) |
+| Scenarios that moved to `known-failures` could be late without a bound | A delivery that never arrives | At most 10 s late (`9c57cb8`) |
+| No scenario of `known-failures` had to fail | A list that outlives its bugs | 16 seeds each, of which one in the directory must be late. Still weaker: four of five scenarios were late with only 1 to 3 of 60 seeds, so none is required singly. |
+| `is_dropped` in `record.rs` excused too many drafts | Drafts that stay queued | Narrowed (`14d09d2`) |
+| The model's `CutoffTime` trusted `sent_at` | Wrong marks with a wrong clock | Tightened (`14d09d2`) |
+| `leaving_low_power_mode_checks_the_connections_at_once` was deleted | A dead connection that goes unnoticed | Restored (`9731ca8`) |
+| A cancellation test no longer used its crash image | A crash that loses the other draft | The image must have that draft (`9c57cb8`) |
