@@ -16,3 +16,5 @@ Rank 1. Status: fixed, unless the device that can open the exclusion is gone.
 **Cost.** The excluded device cannot sync the group, so it shares without a sync. A device that was kept and revoked again can get control keys, all from before the reset.
 
 **Tests.** The last three of `mishaps/revived_devices.rs`, and the scenarios of these seeds in `regressions`.
+
+Seed 2056000464 shows the [wait that remains](bug-revived-device-acts-on-its-old-view.md) while no other member connects. It is in `open-violations`.
