@@ -220,3 +220,34 @@ Another model that wrote none of them read the changes, and found eight weaker c
 | The model's `CutoffTime` trusted `sent_at` | Wrong marks with a wrong clock | Tightened (`14d09d2`) |
 | `leaving_low_power_mode_checks_the_connections_at_once` was deleted | A dead connection that goes unnoticed | Restored (`9731ca8`) |
 | A cancellation test no longer used its crash image | A crash that loses the other draft | The image must have that draft (`9c57cb8`) |
+
+## Changes from `bb3b156` on
+
+A model that wrote none of them read the changes to existing tests, checkers and scripts up to `5196267`, and the new Rust tests, but not the new
+reproduction scripts or stored scenarios. It ran nothing, so the replacements are not compiled.
+
+### Weaker
+
+| Test | Change | Defect that it misses | Replacement |
+|---|---|---|---|
+| `check_recovered_feed` | A shown entry's `is_duplicate` may change if any message of its group is flagged later | A rewritten entry, which makes a bot skip or repeat a message. A11 says "append-only". | Restore `feed.starts_with(shown)`. Keep `mark-changes-a-duplicate-entry-2052000542` in `open-violations` until the flag is stored. |
+| `has_outlived_retention` | No deadline once relays *may* have deleted a message | An old message that relays still store and never deliver. R12 permits deletion; B7 covers whatever is reachable. | Move the condition into the closure of `compute_earliest_deadline`. Apply it to devices, and to a relay only if its store lacks the event. |
+| `has_unreachable_exclusion` | Permits `device_pending` because of an event anywhere in the history | A device that stays pending although the exclusion never left its author. M2 covers only saved exclusions. | In `is_unreachable_exclusion`, also require that the device or a relay stores `id`. |
+| `formats/texts.rs` | A queued addition counts as a member | An earlier release's contact that fails at sealing (O11) | Export from `other_user` after `add_members`, and restore the assertion on `members`. |
+| `recovery_beyond_24_devices_marks_saved_messages` | No device is displaced any more | Marks on a displaced device's saved messages. A recovery without a lookup still displaces one. | In `recovery_without_a_lookup_displaces_no_device`, first save a text from `last`. Before the expected panic, assert that alice has it and that `get_late_texts` is empty. |
+| `peers_stand_in_one_presumed_round_trip_…`, new | Passes within 15 s | A LAN delivery up to 5 s beyond B7 | Keep that bound, and add an expected failure that asserts `elapsed <= PROMISE`. |
+| Seven new `racy` scripts | May pass or fail | These cannot fail CI, so a worse delay goes unnoticed. | Repeat each scenario until it fails, up to a fixed count, and list it in `failing`; assert a known upper bound with `require`. |
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| `reply_is_never_saved_after_retention` waits 10 s from the send, not 1 s from the delivery | No promise gives 1 s; C12 gives 10. But the state is read after a wait of up to 60 s, so 10 s is not enforced. Move the loop and `operation = …` before `wait_for_texts`. |
+| The model's cutoffs for joiners; a successor's removal reports | M10, M11 and M14. The model shares the product's rule, so it is no independent evidence. |
+| Two expected failures leave `open_standing.rs` | Both return as ordinary tests with more assertions. K26's now advances the clock; a fast clock remains an expected failure. |
+| The web test's late message follows the removal | It still arrives first, and the assertion is the same. |
+| An expired file is an error only after a denial | Members can upload it again. Both states are asserted. |
+| Exports, protocol versions, a fixture and a killed tracer in scripts | Set-up only |
+| Queued grants, `is_dropped`, deadlines for changes, no factor of 1.25, failover in 3.8 s, bounded known lateness, invitations, accomplices | Stricter |
+
+The replacements for `check_recovered_feed`, `formats/texts.rs` and the script of the reply are applied. The other five are not.

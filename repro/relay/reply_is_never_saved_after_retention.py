@@ -51,11 +51,11 @@ def run(environment: Environment) -> tuple[bool, str]:
     deadline = time.monotonic() + 10
     operation_id = carol.send_message(group_id, "reply", parent=third_id)
     carol.send_message(group_id, "after the reply")
-    missing_texts = wait_for_texts(alice, group_id, ["reply", "after the reply"], SAVE_TIMEOUT_S)
     # The homes deliver the reply before they can store it.
     while carol.get_operation(operation_id)["state"] != "saved" and time.monotonic() < deadline:
         time.sleep(0.1)
     operation = carol.get_operation(operation_id)
+    missing_texts = wait_for_texts(alice, group_id, ["reply", "after the reply"], SAVE_TIMEOUT_S)
     print(get_cluster_status(cluster))
     return operation["state"] == "saved" and not missing_texts, (
         f"expected state=saved within 10 s and delivery to alice within {SAVE_TIMEOUT_S} s; "

@@ -42,17 +42,9 @@ pub fn check_recovered_feed(
     feed: &[FeedEntry],
 ) -> Result<(), Violation> {
     let shown = &simulation.records[device].feed;
-    // `is_duplicate` follows the current marks, and each change of a mark has a later entry.
-    let is_equal = |(shown, recovered): &(&FeedEntry, &FeedEntry)| {
-        let mut later_entries = feed.iter().filter(|entry| entry.sequence > shown.sequence);
-        shown == recovered
-            || (**shown == FeedEntry { is_duplicate: shown.is_duplicate, ..(*recovered).clone() }
-                && later_entries
-                    .any(|it| it.change == Change::Flagged && it.group_id == shown.group_id))
-    };
-    let difference = shown.iter().zip(feed).find(|entries| !is_equal(entries));
+    let difference = shown.iter().zip(feed).find(|(shown, recovered)| shown != recovered);
     ensure!(
-        feed.len() >= shown.len() && difference.is_none(),
+        feed.starts_with(shown),
         AtMostOnce,
         "device {device} has lost feed entries that it had shown; the first difference is {difference:?}"
     );

@@ -56,11 +56,9 @@ impl IdentityTexts {
 
         let group_id = other_user.create_group_with("Contacts", &[]);
         other_user.add_members(group_id, vec![user.contact.clone()], Role::Member).unwrap();
-        // A migrated store queues the addition until a sync.
-        let group = other_user.get_group(group_id).unwrap();
-        let queued_ids =
-            group.queued_changes.iter().filter(|it| it.error.is_none()).map(|it| it.user_id);
-        let mut user_ids = group.members.iter().map(|member| member.user_id).chain(queued_ids);
-        assert!(user_ids.any(|id| id == user.user_id), "{group:?}");
+        // A migrated store queues the addition until a sync or an export.
+        other_user.export_lines(0).unwrap();
+        let members = other_user.get_group(group_id).unwrap().members;
+        assert!(members.iter().any(|member| member.user_id == user.user_id), "{members:?}");
     }
 }
