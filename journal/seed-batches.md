@@ -56,3 +56,19 @@ lookup that times out, and the control history of an outdated contact. They got 
 Seed 1010306219 does not end. The devices seal few events, but record tens of thousands as opaque. The probable cause, which is not confirmed: a
 corrupting relay gives each copy of a notice a new ID, a device that cannot open it records it as opaque and uploads it as a repair, and the
 relay corrupts those too. Notices on group topics and in sibling inboxes have made unopenable ones common. A device should probably not upload them.
+
+## Batches before 0.2.0, and at `c2f5126`
+
+These are new seeds from 10,000,000 on in each kind, run on `daeb686`, `470b0b2` and `eb0eb6d`, which have the same membership rules.
+
+| Kind | Seeds | Late | Other violations |
+|---|---|---|---|
+| Ordinary | 30,000 | 7 | 0 |
+| Overlapping relay faults | 30,000 | 14 | 0 |
+| Overload | 40,000 | 42 | 1 |
+| Mishaps | 40,000 | 37 | 3 |
+
+Ten seeds were over 10 s late, and the worst 28.6 s. Eight had a single fault, and were at most 2.3 s late. A seed takes about 0.3 s of one core.
+
+At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke another promise: [2057000149](bug-addition-loses-against-a-concurrent-removal.md), and
+3057001787, in which a device that its own reset has revived stays `device_pending`. The second is not diagnosed, and its shrunk scenario fails with one of four seeds.
