@@ -37,6 +37,8 @@ pub(crate) struct Context {
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
     pub directory_confirmation: Mutex<Confirmation>,
+    /// The newest directory version that a majority of its relays has announced since the start.
+    pub majority_directory_version: Mutex<Option<u64>>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -55,6 +57,7 @@ impl Context {
             metrics,
             awaited_relays: Mutex::default(),
             directory_confirmation: Confirmation::Inherited.into(),
+            majority_directory_version: Mutex::default(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]

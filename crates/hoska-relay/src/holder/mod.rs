@@ -202,8 +202,7 @@ impl Holder {
             self.writer.stage_checkpoint();
             self.writer.flush_index()?;
         }
-        // The configured directory may have a shorter retention period than the current one.
-        if !self.context.is_directory_confirmed() {
+        if !self.is_retention_period_confirmed() {
             return Ok(());
         }
         self.advance_sweep(now)

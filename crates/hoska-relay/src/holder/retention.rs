@@ -110,6 +110,16 @@ impl Holder {
         })
     }
 
+    /// Returns false while the directory is only the configured or saved one, whose retention period
+    /// may have been extended. The holder gets a newer directory after the router, hence the comparison.
+    pub(super) fn is_retention_period_confirmed(&self) -> bool {
+        let directory = self.topology.directory();
+        let majority_version = *self.context.majority_directory_version.lock();
+        self.context.is_directory_confirmed()
+            && (directory.relays.len() == 1
+                || majority_version.is_some_and(|version| version <= directory.version))
+    }
+
     /// Stages one step of the sweep, if one is running or due.
     pub(super) fn advance_sweep(&mut self, now: Time) -> Result<()> {
         let phase = std::mem::replace(&mut self.retention.phase, Phase::Idle);

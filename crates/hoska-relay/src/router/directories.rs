@@ -104,6 +104,10 @@ impl Router {
         let agreeing = announcements.filter(|(page, _)| page.is_page_of(self.topology.signed()));
         let has_majority =
             2 * (agreeing.clone().count() + 1) > self.topology.directory().relays.len();
+        if has_majority {
+            *self.context.majority_directory_version.lock() =
+                Some(self.topology.directory().version);
+        }
         let confirmations = agreeing.map(|(_, confirmation)| *confirmation);
         let strongest = confirmations.chain(has_majority.then_some(Confirmation::Presumed)).max();
         if let Some(confirmation) = strongest.filter(|it| *it > self.context.get_confirmation()) {

@@ -70,6 +70,56 @@ fn nothing_expires_until_the_operator_sets_a_period() {
     check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
 }
 
+fn partition_last_relay(cluster: &mut Cluster) {
+    cluster.cuts.extend([(0, 2), (2, 0), (1, 2), (2, 1)]);
+}
+
+/// Extends the period to 90 days on day 31, after `disconnect` has separated relay 2 from the others.
+/// Returns the cluster and the number of events that relay 2 stores.
+fn extend_retention_without_relay(disconnect: fn(&mut Cluster)) -> (Cluster, u64) {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    save_epoch(&mut cluster, &mut group);
+    advance_days(&mut cluster, 29);
+    // The messages outlive the period between two hourly sweeps.
+    for interval in [DAY - Duration::from_mins(20), Duration::from_mins(40)] {
+        cluster.now += interval;
+        cluster.run_seconds(3);
+    }
+    let event_count = cluster.get_status(2).event_count;
+    assert!(event_count > 100);
+    disconnect(&mut cluster);
+    let seconds = 90 * DAY.as_secs() as u32;
+    cluster.publish_directory(0, |directory| directory.retention_seconds = Some(seconds));
+    cluster.run_seconds(3);
+    (cluster, event_count)
+}
+
+#[test]
+fn relay_that_was_down_during_an_extension_deletes_nothing_at_its_start() {
+    let (mut cluster, event_count) = extend_retention_without_relay(|it| it.kill_relay(2));
+    // The first links take a second, as between distant relays.
+    partition_last_relay(&mut cluster);
+    cluster.restart_relay(2);
+    cluster.run_seconds(1);
+    cluster.cuts.clear();
+    cluster.run_seconds(5);
+    assert_eq!(cluster.get_status(2).event_count, event_count);
+    advance_days(&mut cluster, 61);
+    assert_eq!(cluster.get_status(2).event_count, event_count - 102);
+}
+
+/// An expected failure of the README's known issues.
+#[test]
+#[should_panic(expected = "the relay has deleted by the outdated period")]
+fn relay_that_is_partitioned_during_an_extension_deletes_nothing() {
+    let (mut cluster, event_count) = extend_retention_without_relay(partition_last_relay);
+    advance_days(&mut cluster, 1);
+    let remaining_count = cluster.get_status(2).event_count;
+    assert_eq!(remaining_count, event_count, "the relay has deleted by the outdated period");
+}
+
 #[test]
 fn replaced_epochs_expire_after_the_period_and_their_space_is_freed() {
     let mut cluster = Cluster::start(3);
