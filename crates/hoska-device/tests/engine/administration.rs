@@ -2,6 +2,8 @@
 
 use hoska_device::Error;
 use hoska_device::model::*;
+use hoska_device::replica::Replica;
+use hoska_wire::Class;
 
 use crate::support::{Peer, build_message};
 
@@ -120,4 +122,26 @@ fn revoked_phone_of_the_creator_cannot_backdate_a_handover_a_rename_or_a_closure
     assert_eq!((&summary.name[..], summary.is_closed), ("Water", false));
     assert_eq!(laptop.get_member_names(group), ["alice", "bob"]);
     assert_eq!(get_role(&mut laptop, group, alice_id), Some(Role::Admin));
+}
+
+/// An expected failure of the README's known issues. Bob has caught up, has no current round, and
+/// lacks a removal, as after a short suspension.
+#[test]
+#[should_panic(expected = "the removed member has read the change")]
+fn promotion_waits_for_a_current_round() {
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["Alice", "Bob", "Carol", "Mallory"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut carol, &mut mallory]);
+    alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+    [&mut bob, &mut mallory].into_iter().for_each(|member| member.pull(&mut alice));
+    bob.finish_sync(group);
+    bob.set_sync_time(group, None);
+    alice.remove(group, &mut mallory);
+    let expected_members = mallory.get_group(group).unwrap().members;
+
+    bob.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
+    let uploads = bob.list_uploads(Class::Control, 0, 1000, usize::MAX).unwrap();
+    mallory.deliver(uploads.into_iter().map(|upload| upload.envelope).collect());
+    let members = mallory.get_group(group).unwrap().members;
+    assert!(members == expected_members, "the removed member has read the change");
 }

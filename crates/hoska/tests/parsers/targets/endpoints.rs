@@ -16,6 +16,10 @@ use tempfile::TempDir;
 
 use super::wire::{NETWORK, get_relay_key};
 
+static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
+    Arc::new(Topology::new(NETWORK.operator_key, NETWORK.directory.clone()).unwrap())
+});
+
 pub(super) trait Endpoint {
     /// Handles bytes from the other end, and returns those for it.
     fn exchange_bytes(&mut self, input: &[u8], now: Duration) -> Vec<u8>;
@@ -32,18 +36,21 @@ pub(super) struct RelayEndpoint {
 impl RelayEndpoint {
     /// Starts relay 0 with a connection from a device.
     pub(super) fn accept_device(storage: Arc<MemoryStorage>) -> Self {
-        Self::try_accept_device(storage).unwrap()
+        Self::try_accept_device(TOPOLOGY.clone(), storage).unwrap()
     }
 
-    pub(super) fn try_accept_device(storage: Arc<MemoryStorage>) -> storage::Result<Self> {
-        let mut relay = start_relay(0, storage)?;
+    pub(super) fn try_accept_device(
+        topology: Arc<Topology>,
+        storage: Arc<MemoryStorage>,
+    ) -> storage::Result<Self> {
+        let mut relay = start_relay(0, topology, storage)?;
         let connection = relay.open_device(NETWORK.credential.key.public_key(), Duration::ZERO);
         Ok(Self { relay, connection })
     }
 
     /// Starts relay `index` with a link to the other one.
     pub(super) fn open_link(index: u8, storage: Arc<MemoryStorage>) -> Self {
-        let mut relay = start_relay(index, storage).unwrap();
+        let mut relay = start_relay(index, TOPOLOGY.clone(), storage).unwrap();
         let connection = relay.open_link(get_relay_key(1 - index).public_key(), Duration::ZERO);
         Self { relay, connection }
     }
@@ -64,11 +71,12 @@ impl RelayEndpoint {
     }
 }
 
-fn start_relay(index: u8, storage: Arc<MemoryStorage>) -> storage::Result<Relay> {
-    static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
-        Arc::new(Topology::new(NETWORK.operator_key, NETWORK.directory.clone()).unwrap())
-    });
-    let (key, topology) = (get_relay_key(index), TOPOLOGY.clone());
+fn start_relay(
+    index: u8,
+    topology: Arc<Topology>,
+    storage: Arc<MemoryStorage>,
+) -> storage::Result<Relay> {
+    let key = get_relay_key(index);
     let options = RelayOptions { key, topology, limits: Limits::default() };
     Relay::start(options, storage, Duration::ZERO)
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_relay::Topology;
 use hoska_relay::storage::{self, MemoryStorage, Storage};
 use hoska_wire::frame::{DeviceFrame, Holder, PROTOCOL_VERSION};
 use hoska_wire::query::{Query, Range};
@@ -12,7 +13,7 @@ use hoska_wire::{Class, Digest, Envelope, Epoch, Header, Seal, WrapHint, codec};
 
 use super::endpoints::RelayEndpoint;
 use super::fixture::FIXTURE;
-use super::wire::NETWORK;
+use super::wire::{NETWORK, get_operator_key};
 
 /// A group's control events, and then two threads of two messages under a key that has been replaced.
 static EVENTS: LazyLock<Vec<Envelope>> = LazyLock::new(|| {
@@ -44,6 +45,13 @@ static STORE: LazyLock<(MemoryStorage, Vec<[Vec<u8>; 2]>)> = LazyLock::new(|| {
     (MemoryStorage::clone(&storage), rows)
 });
 
+/// Lists only relay 0, which therefore sweeps without a link.
+static SINGLE_RELAY_TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
+    let mut directory = NETWORK.directory.verify(&NETWORK.operator_key).unwrap().clone();
+    directory.relays.truncate(1);
+    Arc::new(Topology::new(NETWORK.operator_key, directory.sign(&get_operator_key())).unwrap())
+});
+
 /// Long enough for a sweep that deletes the messages and compacts the log.
 const EXPIRY_SECONDS: u64 = 14;
 
@@ -55,7 +63,8 @@ fn run_relay(
 ) -> storage::Result<()> {
     let mut input = Vec::new();
     build_requests(events).iter().for_each(|frame| codec::write_frame(frame, &mut input));
-    let mut relay = RelayEndpoint::try_accept_device(storage.clone())?;
+    let mut relay =
+        RelayEndpoint::try_accept_device(SINGLE_RELAY_TOPOLOGY.clone(), storage.clone())?;
     for second in 0..second_count {
         relay.try_exchange_bytes(&std::mem::take(&mut input), Duration::from_secs(second))?;
     }

@@ -34,8 +34,13 @@ pub(super) fn get_relay_key(index: u8) -> SigningKey {
     SigningKey::from_seed(&[index; 32])
 }
 
+pub(super) fn get_operator_key() -> SigningKey {
+    SigningKey::from_seed(&[2; 32])
+}
+
 fn build_network() -> Network {
-    let [operator, client, revoked] = [2, 3, 4].map(|seed| SigningKey::from_seed(&[seed; 32]));
+    let operator = get_operator_key();
+    let [client, revoked] = [3, 4].map(|seed| SigningKey::from_seed(&[seed; 32]));
     let relays = Vec::from([0, 1].map(|index| RelayEntry {
         id: get_relay_key(index).public_key(),
         address: format!("127.0.0.1:400{index}"),
