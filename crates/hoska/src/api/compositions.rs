@@ -103,7 +103,11 @@ async fn set_composition(
     JsonBody(body): JsonBody<OptionalExclusions<CompositionFields>>,
 ) -> Result<Json<Composition>, Error> {
     let update = device.call(move |engine| {
-        let excluded_user_ids = resolve_exclusions(engine, group_id, body.excluded_user_ids)?;
+        // The stored list belongs to the content, and ends with it.
+        let is_empty = body.rest == CompositionFields::default()
+            && engine.get_composition(group_id)?.files.is_empty();
+        let requested_ids = body.excluded_user_ids.or(is_empty.then(Vec::new));
+        let excluded_user_ids = resolve_exclusions(engine, group_id, requested_ids)?;
         let fields = CompositionFields { excluded_user_ids, ..body.rest };
         engine.update_composition(group_id, &fields, expected_version.as_deref())
     });

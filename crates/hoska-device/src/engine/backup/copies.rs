@@ -19,8 +19,8 @@ const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
 /// Bounds the random rest of a gap, which separates the stores that are restored from one backup.
 /// Sequences stay exact in JavaScript for over 500 restores.
 const MAX_RANDOM_GAP: Sequence = 1 << 44;
-/// An empty file with this prefix has the store's `open_count` in its name. Copying earlier files over
-/// the directory leaves that name in place.
+/// An empty file with this prefix has the device's ID and the store's `open_count` in its name. Copying
+/// earlier files over the directory leaves that name in place.
 const MARKER_PREFIX: &str = "open-count-";
 
 /// The inode of a file, and its time of birth in nanoseconds if no copy can have the same.
@@ -39,8 +39,9 @@ impl Engine {
             Some((stored, actual)) => stored == actual,
             None => inode == Some(identity.0),
         };
+        let prefix = format!("{MARKER_PREFIX}{}-", self.memory.secrets.id());
         let markers =
-            list_markers(directory).map_err(|source| Error::from_io(directory, source))?;
+            list_markers(directory, &prefix).map_err(|source| Error::from_io(directory, source))?;
         let marked_count = markers.last_key_value().map_or(0, |(&count, _)| count);
         if (inode.is_some() && !is_same_file) || marked_count > open_count {
             self.record_restore()?;
@@ -59,7 +60,7 @@ impl Engine {
             result => result?,
         }
         // The marker follows the commit, so that a crash never leaves it ahead of the store.
-        if let Err(error) = replace_markers(directory, markers, open_count) {
+        if let Err(error) = replace_markers(directory, markers, &format!("{prefix}{open_count}")) {
             tracing::warn!(%error, "cannot update the marker of the data directory");
         }
         Ok(())
@@ -120,15 +121,15 @@ impl Engine {
     }
 }
 
-/// Returns the markers in `directory` by their count.
-fn list_markers(directory: &Path) -> io::Result<BTreeMap<i64, PathBuf>> {
+/// Returns the markers in `directory` whose names start with `prefix`, by their count.
+fn list_markers(directory: &Path, prefix: &str) -> io::Result<BTreeMap<i64, PathBuf>> {
     let mut markers = BTreeMap::new();
     for entry in Path::new(".").join(directory).read_dir()? {
         let entry = entry?;
         let count = entry
             .file_name()
             .to_str()
-            .and_then(|name| name.strip_prefix(MARKER_PREFIX)?.parse::<i64>().ok());
+            .and_then(|name| name.strip_prefix(prefix)?.parse::<i64>().ok());
         markers.extend(count.map(|count| (count, entry.path())));
     }
     Ok(markers)
@@ -137,9 +138,9 @@ fn list_markers(directory: &Path) -> io::Result<BTreeMap<i64, PathBuf>> {
 fn replace_markers(
     directory: &Path,
     markers: BTreeMap<i64, PathBuf>,
-    open_count: i64,
+    file_name: &str,
 ) -> Result<(), Error> {
-    database::create_file(&directory.join(format!("{MARKER_PREFIX}{open_count}")))?;
+    database::create_file(&directory.join(file_name))?;
     markers
         .values()
         .try_for_each(|path| fs::remove_file(path).map_err(|source| Error::from_io(path, source)))

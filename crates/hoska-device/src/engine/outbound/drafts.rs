@@ -143,8 +143,6 @@ impl Transaction<'_> {
         sends: Vec<(NewMessage, Option<NewFile>)>,
     ) -> Result<Vec<OperationId>, Error> {
         self.get_signer()?;
-        let first_key = sends.first().and_then(|(message, _)| message.idempotency_key.as_deref());
-        let topic = self.find_group_of_repeated_send(topic, first_key)?.unwrap_or(topic);
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
@@ -162,11 +160,9 @@ impl Transaction<'_> {
         let first_number = u128::from_be_bytes(hash_operation_id(RANDOM_ID_CONTEXT, &input).0);
         let mut operation_ids = Vec::new();
         for (index, (message, file)) in (0..).zip(sends) {
-            let keyed_id = message
-                .idempotency_key
-                .as_deref()
-                .map(|key| self.derive_operation_id(topic, key))
-                .transpose()?;
+            let key = message.idempotency_key.as_deref();
+            let key_topic = self.find_group_of_repeated_send(topic, key)?.unwrap_or(topic);
+            let keyed_id = key.map(|key| self.derive_operation_id(key_topic, key)).transpose()?;
             let id =
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));
             operation_ids.push(id);
