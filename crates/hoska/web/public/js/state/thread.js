@@ -164,6 +164,8 @@ export class Thread {
     await this.#queue.run(() =>
       this.#unread.dismissAbove(groups, messages, start, countedSequence),
     );
+    // The counts do not change if they were last read before these messages arrived.
+    this.#isWindowStale = true;
     await this.#store.reload();
   }
 
