@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 4] = [
+const MIGRATIONS: [&[&str]; 5] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -23,6 +23,14 @@ const MIGRATIONS: [&[&str]; 4] = [
         include_str!("schema/v4/saving.sql"),
         include_str!("schema/v4/standing.sql"),
         include_str!("schema/v4/storage.sql"),
+    ],
+    &[
+        include_str!("schema/v5/delivery.sql"),
+        include_str!("schema/v5/membership.sql"),
+        include_str!("schema/v5/retention.sql"),
+        include_str!("schema/v5/sealing.sql"),
+        include_str!("schema/v5/standing.sql"),
+        include_str!("schema/v5/storage.sql"),
     ],
 ];
 
@@ -43,7 +51,8 @@ mod tests {
 
     #[test]
     fn only_a_migrated_store_starts_as_one_that_uses_relays() {
-        for version in 0..FORMAT_VERSION {
+        // Since version 4, a store records its contacts with relays.
+        for version in 0..4 {
             let store = Connection::open_in_memory().unwrap();
             let scripts = MIGRATIONS.iter().take(version as usize).copied().flatten();
             scripts.for_each(|script| store.execute_batch(script).unwrap());
