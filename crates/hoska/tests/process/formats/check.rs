@@ -54,7 +54,7 @@ pub struct Expected {
     pub backup_key: String,
 }
 
-pub fn check_fixtures(source: &Path, is_current_release: bool) {
+pub fn check_fixtures(source: &Path, detects_copies: bool) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let root = temporary_directory.path().join("copy");
     copy_directory(source, &root);
@@ -68,8 +68,7 @@ pub fn check_fixtures(source: &Path, is_current_release: bool) {
     .expect_success();
     for name in ["device", "restored"] {
         let device = start_device(&root.join(name), OFFLINE);
-        // Only a store that this release has opened can tell that it was copied.
-        let is_restored = name == "restored" || is_current_release;
+        let is_restored = name == "restored" || detects_copies;
         check_store(&device, &expected, is_restored);
         if is_restored {
             device.resend_draft(expected.operation_ids[0]);

@@ -46,5 +46,9 @@ fn fixtures_of_every_release_open_with_their_whole_content() {
     let entries = get_fixture_root().read_dir().unwrap().map(|entry| entry.unwrap().path());
     let directories = Vec::from_iter(entries.filter(|path| path.is_dir()));
     assert!(!directories.is_empty());
-    directories.iter().for_each(|directory| check_fixtures(directory, false));
+    for directory in directories {
+        // A store records its file since version 4.
+        let detects_copies = !["v1", "v2", "v3"].iter().any(|name| directory.ends_with(name));
+        check_fixtures(&directory, detects_copies);
+    }
 }
