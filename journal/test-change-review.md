@@ -250,4 +250,5 @@ reproduction scripts or stored scenarios. It ran nothing, so the replacements ar
 | Exports, protocol versions, a fixture and a killed tracer in scripts | Set-up only |
 | Queued grants, `is_dropped`, deadlines for changes, no factor of 1.25, failover in 3.8 s, bounded known lateness, invitations, accomplices | Stricter |
 
-The replacements for `check_recovered_feed`, `formats/texts.rs` and the script of the reply are applied. The other five are not.
+The replacements for `check_recovered_feed`, `formats/texts.rs`, the script of the reply, `has_outlived_retention` and `has_unreachable_exclusion` are applied.
+For retention, the checker asks the index of each relay, because a log keeps a deleted event until its compaction. All simulator tests pass with the stricter checks.

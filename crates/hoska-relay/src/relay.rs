@@ -118,6 +118,13 @@ impl Relay {
         self.context.omission_filter.get_or_init(|| Box::new(filter));
     }
 
+    /// Returns whether the index lists `id`. The log can still have an event that has expired.
+    #[cfg(feature = "test-hooks")]
+    pub fn is_indexed(&self, topic: hoska_wire::Topic, id: hoska_wire::EventId) -> bool {
+        let rows = self.store.find_events(&topic, id.to_short());
+        rows.is_ok_and(|rows| rows.iter().any(|row| row.id == id))
+    }
+
     /// Makes each commit block the holder for `duration`, as a slow disk does.
     pub fn set_commit_duration(&mut self, duration: Duration) {
         self.commit_duration = duration;

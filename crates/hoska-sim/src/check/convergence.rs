@@ -16,10 +16,12 @@ use crate::{Simulation, Violation};
 pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
     // The marks of the first device with each set of applied events.
     let mut marks_by_events = BTreeMap::new();
+    let relays = Vec::from_iter(0..simulation.world.relays.len());
     let connected =
         Vec::from_iter(list_sides(simulation).into_iter().flat_map(|side| side.devices));
     let connected = Vec::from_iter(connected.into_iter().map(|device| &simulation.records[device]));
     let history = &simulation.history;
+    let is_stored = |id| relays.iter().any(|&relay| simulation.deadlines.is_stored(relay, id));
     let authors: BTreeMap<_, _> =
         simulation.records.iter().map(|record| (record.author.device, record.author)).collect();
     for (device, record) in simulation.records.iter().enumerate() {
@@ -38,7 +40,7 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
         );
 
         for (&topic, events) in groups {
-            check_members(engine, history, record, device, topic, &connected)?;
+            check_members(engine, history, record, device, topic, &connected, &is_stored)?;
             let (mut expected_marks, mut marked_ids) = (BTreeMap::new(), BTreeSet::new());
             for (event, _) in iter_messages(history, record, topic) {
                 let author = authors[&event.device];
@@ -102,6 +104,7 @@ fn check_members(
     device: usize,
     topic: Id,
     connected: &[&Record],
+    is_stored: &dyn Fn(Id) -> bool,
 ) -> Result<(), Violation> {
     let (view, details) =
         (history.evaluate_view(&record.control_events[&topic]), engine.get_group(Topic(topic.0))?);
@@ -139,7 +142,7 @@ fn check_members(
         Membership::DevicePending => {
             !is_live
                 || is_awaiting_readmission(history, record, topic)
-                || has_unreachable_exclusion(history, record, topic, connected)
+                || has_unreachable_exclusion(history, record, topic, connected, is_stored)
         }
     };
     ensure!(
@@ -167,13 +170,14 @@ fn is_awaiting_readmission(history: &History, record: &Record, topic: Id) -> boo
     history.was_ever_cut_off(author) && (generation == 0 || !events.iter().any(is_admission))
 }
 
-/// Returns whether a key excludes the device, and may therefore hide removals, and neither a live device
-/// nor a sibling that knows it can open that key among the `connected` ones.
+/// Returns whether the device or a relay has a key that excludes the device, and may therefore hide
+/// removals, and no live device or sibling that knows it can open that key among the `connected` ones.
 fn has_unreachable_exclusion(
     history: &History,
     record: &Record,
     topic: Id,
     connected: &[&Record],
+    is_stored: &dyn Fn(Id) -> bool,
 ) -> bool {
     let author = record.author;
     let can_share = |holder: &Record| {
@@ -188,7 +192,8 @@ fn has_unreachable_exclusion(
     };
     let is_unreachable_exclusion = |&id: &Id| {
         let view = history.get_view(id);
-        view.members.contains(&author.user)
+        (is_stored(id) || record.feed.iter().any(|entry| entry.event_id.0 == id.0))
+            && view.members.contains(&author.user)
             && !view.roster.contains(&author)
             && !connected.iter().any(|holder| holder.is_applied(id) && can_share(holder))
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hoska_device::Limits;
 use hoska_device::model::{Change, OperationState};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::{EventId, Topic};
 
 use super::backlog::Backlogs;
 use super::membership::Group;
@@ -219,11 +220,13 @@ impl<'a> Recipient<'a> {
             Body::Notice { .. } => Duration::ZERO,
             _ => self.find_join_time(event.topic, self.device)?,
         };
-        if self.has_expired(event) || self.has_outlived_retention(event) {
+        if self.has_expired(event) {
             return None;
         }
+        let may_be_deleted = self.has_outlived_retention(event);
         self.compute_earliest_deadline(Some(event), |node| {
             let time = match node {
+                _ if may_be_deleted && !self.is_retained(node, event) => None,
                 Node::Relay(relay) => {
                     self.simulation.deadlines.relay_contents.get_store_time(relay, event.id)
                 }
@@ -308,6 +311,13 @@ impl<'a> Recipient<'a> {
     /// Returns since when `member` has been live in `topic`, by the events that the device can reach.
     fn find_join_time(&self, topic: Id, member: usize) -> Option<Duration> {
         self.simulation.deadlines.members.get(&(self.device, topic, member))
+    }
+
+    /// Returns whether `node` is a relay that has not deleted `event`.
+    fn is_retained(&self, node: Node, event: &Event) -> bool {
+        let Node::Relay(relay) = node else { return false };
+        let core = self.simulation.world.relays[relay].get_core();
+        core.is_some_and(|core| core.is_indexed(Topic(event.topic.0), EventId(event.id.0)))
     }
 
     /// Returns whether relays may have deleted the message `event`, which members then do not supply:
