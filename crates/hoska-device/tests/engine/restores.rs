@@ -1,5 +1,6 @@
 //! A device that runs from a backup, beside what its original has sent since.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
@@ -136,9 +137,47 @@ fn copy_that_is_marked_after_a_removal_does_not_hide_the_saved_one() {
     for peer in [&mut alice, &mut carol] {
         assert_eq!(peer.get_texts(group), ["status", "evacuate"]);
         assert!(peer.get_late_texts(group).is_empty());
-        let id = peer.get_messages(group)[1].event_id;
-        assert_eq!(peer.count_feed_entries(|it| it.event_id == id && it.is_duplicate), 0);
+        assert_eq!(list_commands(peer, group, 0).len(), 1);
         assert_eq!(peer.get_group_summary(group).unwrap().urgent_count, 1);
+    }
+}
+
+/// Returns the urgent messages on which the steps of `docs/embedding.md` act, from `after` on.
+fn list_commands(peer: &mut Peer, group: GroupId, after: Sequence) -> BTreeSet<EventId> {
+    let entries = peer.read_feed(after, MAX_PAGE_LENGTH).unwrap().into_iter();
+    let entries = entries.filter(|it| it.kind == EventKind::Message && !it.is_duplicate);
+    let messages = entries.map(|entry| peer.get_message(group, entry.event_id).unwrap());
+    messages.filter(|it| it.urgent && !it.after_removal).map(|it| it.event_id).collect()
+}
+
+#[test]
+fn marks_of_copies_rewrite_no_feed_entry_and_every_reader_acts_once() {
+    for is_removal_last in [false, true] {
+        let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+        bob.queue_draft(group, NewMessage { urgent: true, ..build_message("evacuate") });
+        let mut restored = bob.open_snapshot("restored");
+        alice.send_text(group, "status");
+        bob.pull(&mut alice);
+        alice.pull(&mut bob);
+        let saved_id = alice.get_messages(group)[1].event_id;
+        let earlier = alice.export();
+        alice.remove(group, &mut bob);
+        alice.finish_sync(group);
+        let without_copy = alice.export().into_iter().filter(|it| it.id() != saved_id).collect();
+        let second_batch = if is_removal_last { earlier } else { without_copy };
+
+        let (mut feed, mut commands) = (Vec::<FeedEntry>::new(), BTreeSet::new());
+        for batch in [restored.export(), second_batch, alice.export()] {
+            carol.deliver(batch);
+            let after = feed.last().map_or(0, |entry| entry.sequence);
+            commands.extend(list_commands(&mut carol, group, after));
+            feed.extend(carol.read_feed(after, MAX_PAGE_LENGTH).unwrap());
+            assert_eq!(carol.read_feed(0, MAX_PAGE_LENGTH).unwrap(), feed);
+        }
+        assert_eq!(commands.len(), 1);
+        assert!(carol.is_event_marked(*commands.first().unwrap()).unwrap());
+        assert_eq!(list_commands(&mut carol, group, 0), commands);
     }
 }
 

@@ -50,7 +50,7 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
                 // The model leaves a mark open while part of its author's chain is missing.
                 let is_marked = match marks.get(&event.id) {
                     Some(is_marked) => *is_marked,
-                    None => engine.get_message(Topic(topic.0), EventId(event.id.0))?.after_removal,
+                    None => engine.is_event_marked(EventId(event.id.0))?,
                 };
                 marked_ids.extend(is_marked.then_some(event.id));
             }

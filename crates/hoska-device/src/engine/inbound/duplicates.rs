@@ -1,10 +1,13 @@
 //! A device that is restored from a backup can seal one draft twice. Every device applies both
 //! events and shows one: the first in display order that is not marked `after_removal`, or else the
 //! first. A reader of the feed cannot retract what it has shown, so the feed instead marks the copy
-//! that was applied later.
+//! that was applied later, for good. The reader acts on the earlier one, which is therefore reported as
+//! `after_removal` only if all copies are marked.
 //!
 //! Messages are copies only if their contents are equal too, because a cancellation frees an
 //! idempotency key, and so an operation ID.
+
+use std::collections::BTreeSet;
 
 use hoska_gate::Batch;
 use hoska_group::{Author, OperationId};
@@ -81,10 +84,8 @@ impl Transaction<'_> {
         let first = &mut self.draft_blocks.edit_row(&self.gate, key)?[index];
         if *first == 0 {
             *first = sequence;
-        } else if let Some(message) = self.find_message_at(topic, sequence)?
-            && self.add_later_copy(&message)?
-        {
-            self.gate.execute("INSERT INTO duplicate_entries VALUES (?)", [sequence])?;
+        } else if let Some(message) = self.find_message_at(topic, sequence)? {
+            self.add_later_copy(&message, true)?;
         }
         Ok(())
     }
@@ -101,9 +102,21 @@ impl Transaction<'_> {
             return Ok(());
         };
         let previous = self.list_copy_ids(draft)?.first().copied();
+        let marked = self.list_reported_marks(draft)?;
         self.gate
             .execute("UPDATE draft_copies SET is_marked = ? WHERE id = ?", (is_marked, id.0))?;
+        self.flag_other_copies(draft, id, &marked)?;
         previous.map_or(Ok(()), |previous| self.show_first_copy(topic, draft, previous))
+    }
+
+    /// Returns the `after_removal` of the message `id`: it is marked, and so are its duplicates. Two
+    /// copies that store version 4 has both shown without `is_duplicate` keep their own marks.
+    pub fn is_after_removal(&self, id: EventId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM draft_copies AS own JOIN draft_copies AS other USING (draft)
+            WHERE own.id = ? AND other.is_marked = 0 AND EXISTS
+            (SELECT 1 FROM gate_log CROSS JOIN duplicate_entries USING (sequence)
+             WHERE gate_log.id IN (own.id, other.id) AND change < 3)";
+        Ok(self.is_marked_late(id)? && !self.gate.has_row(query, [id.0])?)
     }
 
     /// Compares the contents of the copies that a store version before 4 has hidden.
@@ -115,7 +128,7 @@ impl Transaction<'_> {
             let topic = parse_envelope(id, payload)?.topic();
             self.set_copy_hidden(topic, id, false)?;
             if let Some(message) = self.find_message(topic, id)? {
-                self.add_later_copy(&message)?;
+                self.add_later_copy(&message, false)?;
             }
         }
         Ok(())
@@ -136,19 +149,12 @@ impl Transaction<'_> {
     }
 
     /// Lists the feed sequences above `after` and up to `last` that apply a draft again, ascending.
-    /// The first unmarked copy does not count, because readers skip the marked ones before it.
     pub fn list_duplicate_entries(
         &self,
         after: Sequence,
         last: Sequence,
     ) -> Result<Vec<Sequence>, Error> {
-        let query =
-            "SELECT sequence FROM duplicate_entries AS entry WHERE sequence > ? AND sequence <= ?
-            AND NOT EXISTS (SELECT 1 FROM gate_log JOIN draft_copies AS copy USING (id)
-                WHERE sequence = entry.sequence AND NOT is_marked AND NOT EXISTS
-                (SELECT 1 FROM draft_copies JOIN gate_log USING (id) WHERE draft = copy.draft
-                 AND is_marked = 0 AND change < 3 AND sequence < entry.sequence))
-            ORDER BY 1";
+        let query = "SELECT sequence FROM duplicate_entries WHERE sequence > ? AND sequence <= ? ORDER BY 1";
         Ok(self.gate.query_all(query, [after, last], |row| row.get(0))?)
     }
 
@@ -173,28 +179,57 @@ impl Transaction<'_> {
         self.gate.get_entry(sequence)?.map_or(Ok(None), |entry| self.find_message(topic, entry.id))
     }
 
-    /// Records a message whose operation ID an earlier one has. Returns whether it is a copy of any.
-    fn add_later_copy(&mut self, message: &StoredMessage) -> Result<bool, Error> {
-        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(false) };
+    /// Records a message whose operation ID an earlier one has. Its feed entry can become a duplicate
+    /// only if it `is_new_entry`.
+    fn add_later_copy(&mut self, message: &StoredMessage, is_new_entry: bool) -> Result<(), Error> {
+        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(()) };
         if let Some(first) = self.find_first_message(&draft)?.flatten() {
-            self.add_copy(&first)?;
+            self.add_copy(&first, false)?;
         }
-        self.add_copy(message)
+        self.add_copy(message, is_new_entry)
     }
 
-    /// Returns whether `message` is new to `draft_copies`, and its draft is not.
-    fn add_copy(&mut self, message: &StoredMessage) -> Result<bool, Error> {
-        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(false) };
+    fn add_copy(&mut self, message: &StoredMessage, is_new_entry: bool) -> Result<(), Error> {
+        let Some(draft) = DraftIdentity::from_message(message) else { return Ok(()) };
         let (topic, hash, id) = (draft.topic, draft.compute_hash(), message.envelope.id());
         let previous = self.list_copy_ids(hash)?.first().copied();
+        let marked = self.list_reported_marks(hash)?;
         let epoch = message.envelope.header().epoch;
         let row = (hash, self.is_marked_late(id)?, epoch, message.body.counter, id.0);
         let insert = "INSERT OR IGNORE INTO draft_copies VALUES (?, ?, ?, ?, ?)";
         let (1, Some(previous)) = (self.gate.execute(insert, row)?, previous) else {
-            return Ok(false);
+            return Ok(());
         };
+        if is_new_entry {
+            self.gate.execute("INSERT INTO duplicate_entries VALUES (?)", [message.sequence])?;
+        }
+        self.flag_other_copies(hash, id, &marked)?;
         self.set_copy_hidden(topic, id, true)?;
-        self.show_first_copy(topic, hash, previous).map(|()| true)
+        self.show_first_copy(topic, hash, previous)
+    }
+
+    /// Lists the first applied copies of `draft` that are reported as `after_removal`.
+    fn list_reported_marks(&self, draft: [u8; 32]) -> Result<BTreeSet<EventId>, Error> {
+        let query = "SELECT id FROM draft_copies CROSS JOIN gate_log USING (id)
+                     WHERE draft = ? AND change < 3 ORDER BY sequence LIMIT ?";
+        let parameters = (draft, MAX_LISTED_COPY_COUNT);
+        let mut marked = BTreeSet::new();
+        for id in self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))? {
+            marked.extend(self.is_after_removal(id)?.then_some(id));
+        }
+        Ok(marked)
+    }
+
+    /// Adds a feed entry for each copy whose `after_removal` the copy `changed_id` has changed.
+    fn flag_other_copies(
+        &mut self,
+        draft: [u8; 32],
+        changed_id: EventId,
+        previous_marks: &BTreeSet<EventId>,
+    ) -> Result<(), Error> {
+        let marks = self.list_reported_marks(draft)?;
+        let mut ids = marks.symmetric_difference(previous_marks).filter(|&&id| id != changed_id);
+        Ok(ids.try_for_each(|&id| self.gate.record_flag(id))?)
     }
 
     fn list_copy_ids(&self, draft: [u8; 32]) -> Result<Vec<EventId>, Error> {

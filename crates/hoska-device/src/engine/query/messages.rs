@@ -70,6 +70,12 @@ impl Engine {
             transaction.build_message(message)
         })
     }
+
+    /// Returns whether an exclusion marks the event `event_id`. A message that was sealed twice is
+    /// `after_removal` only if both of its events are marked.
+    pub fn is_event_marked(&mut self, event_id: EventId) -> Result<bool, Error> {
+        self.transact(|transaction| transaction.is_marked_late(event_id))
+    }
 }
 
 impl Transaction<'_> {
@@ -264,7 +270,7 @@ impl Transaction<'_> {
             author_device_id: author.author.device,
             text,
             parent: envelope.header().dependencies.first().copied(),
-            after_removal: self.is_marked_late(id)?,
+            after_removal: self.is_after_removal(id)?,
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
             urgent,
