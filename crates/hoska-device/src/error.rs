@@ -35,6 +35,11 @@ pub enum Error {
     /// The device does not belong to a user yet.
     #[error("device is not linked to a user")]
     NotLinked,
+    /// Relays respond, but no comparison of the group with them has ended in time.
+    #[error(
+        "group {0} is not synced with the relays, which may have a removal that this device lacks; repeat the call, or make it in offline mode"
+    )]
+    NotSynced(crate::model::GroupId),
     /// A quota of the store is exhausted. The input was not accepted and can be offered again.
     #[error("{name} has reached its limit of {limit}")]
     QuotaExceeded {
@@ -196,6 +201,7 @@ impl Error {
             }
             Self::NotPermitted(_) | Self::AlreadySealed => ErrorCategory::NotPermitted,
             Self::NotLinked
+            | Self::NotSynced(_)
             | Self::CompositionChanged
             | Self::BackupExists(_)
             | Self::UnsavedImports(_)

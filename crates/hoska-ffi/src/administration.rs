@@ -35,7 +35,7 @@ impl Device {
 
     /// Closes a group permanently. Its messages stay readable, and nobody can send or be added.
     async fn close_group(&self, group_id: GroupId) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.close_group(group_id)).await
+        Ok(self.0.close_group(group_id).await?)
     }
 
     /// Leaves a group. Its last admin must promote a `successor` or `close` it. With `recovery_key`,
@@ -49,7 +49,7 @@ impl Device {
         recovery_key: Option<String>,
     ) -> Result<(), HoskaError> {
         let options = LeaveOptions { successor, close, recovery_key };
-        self.exclude(move |engine| engine.leave_group(group_id, &options)).await
+        Ok(self.0.leave_group(group_id, options).await?)
     }
 
     /// Gives dropped users their former roles, and the messages that they have missed.

@@ -126,6 +126,10 @@ impl Device {
         user_id: UserId,
         recovery_key: Option<String>,
     ) -> Result<(), HoskaError> {
+        if self.call(Engine::get_identity).await?.user_id == Some(user_id) {
+            let options = LeaveOptions { recovery_key, ..LeaveOptions::default() };
+            return Ok(self.0.leave_group(group_id, options).await?);
+        }
         self.exclude(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
             .await
     }

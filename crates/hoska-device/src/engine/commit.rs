@@ -95,6 +95,7 @@ impl Engine {
         self.begin_transaction()?;
         let (gate, contact) = (self.gate.clone(), self.memory.contact.clone());
         let groups_with_work = self.memory.groups_with_work.clone();
+        let groups_awaiting_lookups = self.memory.groups_awaiting_lookups.clone();
         let (change_count, upload_number) =
             (self.connection.total_changes(), self.memory.last_upload_number);
         let is_unmeasured =
@@ -118,6 +119,7 @@ impl Engine {
             self.gate = gate;
             self.memory.contact = contact;
             self.memory.groups_with_work = groups_with_work;
+            self.memory.groups_awaiting_lookups = groups_awaiting_lookups;
             self.memory.clear_caches();
         }
         if result.as_ref().is_err_and(|error| error.category() == ErrorCategory::StorageFull)

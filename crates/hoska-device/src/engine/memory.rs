@@ -68,6 +68,8 @@ pub struct Memory {
     pub are_relays_unreachable: bool,
     /// If set, LAN peers stand in for relays in these groups only.
     pub redialed_groups: Option<BTreeSet<Topic>>,
+    /// Set during [`super::Engine::run_with_sync_check`].
+    pub has_sync_check: bool,
     /// The followed topics that [`Self::is_synced`] has found outdated.
     pub outdated_topics: RefCell<BTreeSet<Topic>>,
     /// The topics of which the device has every event that relays had saved when it compared.
@@ -126,6 +128,7 @@ impl Memory {
             sync_clock: SyncClock::default(),
             are_relays_unreachable: false,
             redialed_groups: None,
+            has_sync_check: false,
             outdated_topics: RefCell::default(),
             peer_synced_topics: BTreeMap::new(),
             rotation_delay: None,
@@ -193,12 +196,17 @@ impl Memory {
         let min_time = self.sync_clock.get_min_sync_time();
         let is_synced = (self.follows_relays(topic)
             && self.covers_group(&self.sync_times, topic, min_time))
-            || (self.has_peer_source(topic, min_time)
-                && self.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic)));
+            || (self.has_peer_source(topic, min_time) && self.has_failed_redial(topic));
         if !is_synced && self.is_followed(topic) {
             self.outdated_topics.borrow_mut().insert(topic);
         }
         is_synced
+    }
+
+    /// Returns whether relays are unreachable, also for the attempts since `topic` has had work.
+    pub fn has_failed_redial(&self, topic: Topic) -> bool {
+        self.are_relays_unreachable
+            && self.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic))
     }
 
     /// Returns the next synced group of `groups_with_work`, in turn.

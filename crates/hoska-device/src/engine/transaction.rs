@@ -48,6 +48,8 @@ pub struct Transaction<'a> {
     pub changed_groups: BTreeSet<Topic>,
     /// Groups with new messages, whose keys may be due for rotation.
     pub active_groups: BTreeSet<Topic>,
+    /// Groups that have passed [`Self::check_sync`].
+    pub checked_groups: BTreeSet<Topic>,
     /// Authors whose `after_removal` marks may be out of date.
     pub late_authors: BTreeSet<(Topic, Author)>,
 }
@@ -69,6 +71,7 @@ impl<'a> Transaction<'a> {
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
             active_groups: BTreeSet::new(),
+            checked_groups: BTreeSet::new(),
             late_authors: BTreeSet::new(),
         }
     }

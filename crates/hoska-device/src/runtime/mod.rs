@@ -8,21 +8,22 @@ mod lan;
 mod progress;
 mod sockets;
 mod storage;
+mod sync_check;
 mod writer;
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
+use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
 use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;
-use crate::model::{DeviceId, GroupId, NewGroup, Role, Sequence, UserId};
+use crate::model::{DeviceId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId};
 use crate::replica::LookupOutcomes;
 use crate::sync::{Connectivity, Precondition};
 use crate::{Engine, Error};
@@ -141,19 +142,20 @@ impl Device {
 
     /// Like [`Engine::request_rename`], after a wait for reachable relays, so that it is rarely queued.
     pub async fn rename_group(&self, group_id: GroupId, name: String) -> Result<(), Error> {
-        // Exceeds the time after which relays count as unreachable.
-        const MAX_ATTEMPT_COUNT: usize = 12;
-        const RETRY_DELAY: Duration = Duration::from_secs(1);
-        for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            if attempt_index > 0 {
-                let delay = if attempt_index == 1 { Duration::ZERO } else { RETRY_DELAY };
-                self.wait_for_precondition(Precondition::Delay(delay)).await?;
-            }
-            if self.call(move |engine| engine.prepare_rename(group_id)).await? {
-                break;
-            }
-        }
+        self.poll_condition(SYNC_TIMEOUT, move |engine| engine.prepare_change(group_id)).await?;
         self.call(move |engine| engine.request_rename(group_id, &name)).await
+    }
+
+    /// Like [`Engine::close_group`], after a comparison with relays unless those are unreachable. It
+    /// fails with [`Error::NotSynced`] if neither is known after 12 s.
+    pub async fn close_group(&self, group_id: GroupId) -> Result<(), Error> {
+        self.call_synced(move |engine| engine.close_group(group_id)).await
+    }
+
+    /// Like [`Engine::leave_group`]. A leave that is not queued waits as [`Self::close_group`] does.
+    pub async fn leave_group(&self, group_id: GroupId, options: LeaveOptions) -> Result<(), Error> {
+        self.call_synced(move |engine| engine.leave_group(group_id, &options)).await?;
+        self.wait_for_precondition(Precondition::CatchUp).await.map(drop)
     }
 
     /// Runs a call that removes or demotes a user or revokes a device, and then waits at most five
@@ -173,7 +175,7 @@ impl Device {
         let (mut admission, group) =
             self.call(move |engine| Ok((engine.prepare_group(&group)?, group))).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
-        self.call(move |engine| match engine.reuse_direct_group(&group, &admission)? {
+        self.call_synced(move |engine| match engine.reuse_direct_group(&group, &admission)? {
             Some(group_id) => Ok(group_id),
             None => engine.create_prepared_group(&group, &admission),
         })
@@ -192,7 +194,7 @@ impl Device {
             self.call(move |engine| engine.prepare_addition(group_id, &contacts)).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
         self.wait_for_group(group_id).await?;
-        self.call(move |engine| engine.admit_members(group_id, &admission, role)).await
+        self.call_synced(move |engine| engine.admit_members(group_id, &admission, role)).await
     }
 
     /// Like [`Engine::readmit_users`], after a lookup of the users' revocations.
@@ -206,7 +208,8 @@ impl Device {
             self.call(move |engine| engine.prepare_readmission(group_id, &ids)).await?;
         let lookups = self.wait_for_precondition(precondition).await?;
         self.wait_for_group(group_id).await?;
-        self.call(move |engine| engine.readmit_checked_users(group_id, &user_ids, &lookups)).await
+        self.call_synced(move |engine| engine.readmit_checked_users(group_id, &user_ids, &lookups))
+            .await
     }
 
     /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one. A
@@ -308,10 +311,16 @@ impl Device {
         while feed_sequence.changed().await.is_ok() {}
     }
 
-    /// Waits for a catch-up unless the group has had one, so that a grant is rarely queued.
+    /// Waits for a catch-up unless the group has had one, and then for a current round, so that a
+    /// grant is rarely queued.
     async fn wait_for_group(&self, group_id: GroupId) -> Result<(), Error> {
-        if !self.call(move |engine| engine.is_caught_up(group_id)).await? {
+        let is_caught_up = || self.call(move |engine| engine.is_caught_up(group_id));
+        if !is_caught_up().await? {
             self.wait_for_precondition(Precondition::CatchUp).await?;
+        }
+        if is_caught_up().await? {
+            let is_ready = move |engine: &mut Engine| engine.prepare_change(group_id);
+            self.poll_condition(GRANT_SYNC_TIMEOUT, is_ready).await?;
         }
         Ok(())
     }

@@ -59,6 +59,8 @@ pub(super) async fn read_network_id(device: &Device) -> Result<u64, Error> {
 impl Exporter {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
     /// With `has_checksums`, which a file needs, an import detects damaged and missing lines.
+    ///
+    /// It seals nothing ahead of reachable relays, and waits as [`Device::close_group`] does.
     pub async fn start(
         device: Device,
         after: Sequence,
@@ -67,12 +69,14 @@ impl Exporter {
         // One batch per call lets deliveries continue while many drafts are sealed. The bound
         // covers a catch-up or a sender that never pauses; `start_export` does what remains.
         for _ in 0..MAX_PREPARATION_STEPS {
-            if !device.call(Engine::prepare_export).await? {
+            if !device.call_synced(Engine::prepare_export).await? {
                 break;
             }
         }
         let (cursor, sequence) = device
-            .call(move |engine| Ok((engine.start_export(after)?, engine.get_feed_sequence())))
+            .call_synced(move |engine| {
+                Ok((engine.start_export(after)?, engine.get_feed_sequence()))
+            })
             .await?;
         let mut encoder = Encoder::new(has_checksums.then(|| rand::random_range(0..=MAX_NUMBER)));
         encoder.network = Some(read_network_id(&device).await?);

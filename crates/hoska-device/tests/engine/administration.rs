@@ -124,11 +124,18 @@ fn revoked_phone_of_the_creator_cannot_backdate_a_handover_a_rename_or_a_closure
     assert_eq!(get_role(&mut laptop, group, alice_id), Some(Role::Admin));
 }
 
-/// An expected failure of the README's known issues. Bob has caught up, has no current round, and
-/// lacks a removal, as after a short suspension.
 #[test]
-#[should_panic(expected = "the removed member has read the change")]
 fn promotion_waits_for_a_current_round() {
+    check_change_is_hidden(|bob, group, member| bob.set_role(group, member, Role::Admin).unwrap());
+}
+
+#[test]
+fn link_waits_for_a_current_round() {
+    check_change_is_hidden(|bob, _, _| drop(bob.link_sibling("laptop")));
+}
+
+/// Bob has caught up, has no current round, and lacks a removal, as after a short suspension.
+fn check_change_is_hidden(make_change: impl FnOnce(&mut Peer, GroupId, UserId)) {
     let [mut alice, mut bob, mut carol, mut mallory] =
         ["Alice", "Bob", "Carol", "Mallory"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut carol, &mut mallory]);
@@ -139,9 +146,14 @@ fn promotion_waits_for_a_current_round() {
     alice.remove(group, &mut mallory);
     let expected_members = mallory.get_group(group).unwrap().members;
 
-    bob.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
+    make_change(&mut bob, group, carol.get_user_id());
     let uploads = bob.list_uploads(Class::Control, 0, 1000, usize::MAX).unwrap();
     mallory.deliver(uploads.into_iter().map(|upload| upload.envelope).collect());
     let members = mallory.get_group(group).unwrap().members;
     assert!(members == expected_members, "the removed member has read the change");
+
+    let previous_members = alice.get_group(group).unwrap().members;
+    bob.pull(&mut alice);
+    bob.finish_sync(group);
+    assert!(bob.get_group(group).unwrap().members != previous_members, "the change is lost");
 }

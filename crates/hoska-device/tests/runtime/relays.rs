@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_device::model::{NewGroup, Order, Role};
+use hoska_device::model::{EventKind, GroupId, LeaveOptions, NewGroup, Order, Role};
 use hoska_device::replica::Replica;
+use hoska_device::transfer::Exporter;
 use hoska_device::{
     ConnectFuture, Connector, Device, DeviceOptions, Engine, Environment, Error, TcpConnector,
 };
@@ -261,4 +262,90 @@ async fn demotion_by_a_device_that_lacks_the_promotion_takes_effect_or_fails() {
         }
         ana.shutdown().await;
     }
+}
+
+/// Delays each connection, so that a call after the start precedes the catch-up.
+struct SlowConnector;
+
+impl Connector for SlowConnector {
+    fn connect(&self, address: &str) -> ConnectFuture {
+        let connection = TcpConnector.connect(address);
+        Box::pin(async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            connection.await
+        })
+    }
+}
+
+/// Starts a member with `role` that lacks a saved removal, and runs `seal` at once. That must add
+/// events to the group, all of them after the removal.
+async fn check_sealing_follows_removal(role: Role, seal: impl AsyncFnOnce(&Device, GroupId)) {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [creator, author, target] = ["creator", "author", "target"]
+        .map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let get_user_id =
+        async |device: &Device| device.call(Engine::get_identity).await.unwrap().user_id.unwrap();
+    let group = create_group(&creator, &[&author, &target]).await;
+    let list_event_ids = async |device: &Device| {
+        let feed = device.call(|engine| engine.read_feed(0, 1000)).await.unwrap().into_iter();
+        let events =
+            feed.filter(|it| matches!(it.kind, EventKind::Message | EventKind::Membership));
+        Vec::from_iter(events.map(|entry| entry.event_id))
+    };
+    if role == Role::Admin {
+        creator.set_role(group, get_user_id(&author).await, role).await.unwrap();
+    }
+    send_messages(&creator, group, 1).await;
+    wait_for_messages(&author, group, 1).await;
+    let known_count = list_event_ids(&author).await.len();
+    author.shutdown().await;
+    let user = get_user_id(&target).await;
+    creator.exclude(move |engine| engine.remove_member(group, user, None)).await.unwrap();
+    wait_until_saved(&creator).await;
+    let earlier_ids = list_event_ids(&creator).await;
+
+    let engine = Engine::open(&fixture.get_store_directory("author"), Environment::default());
+    let options = DeviceOptions { connector: Arc::new(SlowConnector), ..DeviceOptions::default() };
+    let author = Device::start(engine.unwrap(), options).unwrap();
+    seal(&author, group).await;
+    let ids = list_event_ids(&author).await;
+    assert_eq!(ids[known_count], earlier_ids[known_count], "expected the removal first");
+    assert!(ids.iter().any(|id| !earlier_ids.contains(id)), "nothing was sealed");
+}
+
+#[tokio::test]
+async fn export_seals_drafts_after_a_removal_that_reachable_relays_have() {
+    check_sealing_follows_removal(Role::Member, async |author, group| {
+        send_messages(author, group, 1).await;
+        Exporter::start(author.clone(), 0, false).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn closure_follows_a_removal_that_reachable_relays_have() {
+    let close = async |author: &Device, group| author.close_group(group).await.unwrap();
+    check_sealing_follows_removal(Role::Admin, close).await;
+}
+
+#[tokio::test]
+async fn leave_follows_a_removal_that_reachable_relays_have() {
+    check_sealing_follows_removal(Role::Member, async |author, group| {
+        author.leave_group(group, LeaveOptions::default()).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn export_seals_drafts_once_no_relay_has_answered() {
+    let fixture = Fixture::new();
+    let options =
+        DeviceOptions { connector: Arc::new(PendingConnector), ..DeviceOptions::default() };
+    let device = fixture.start_device("ana", options);
+    let group = create_group(&device, &[]).await;
+    send_messages(&device, group, 1).await;
+    // On a loaded machine, a presumed suspension can restart the attempts.
+    wait_until(async || Exporter::start(device.clone(), 0, false).await.is_ok()).await;
+    assert_eq!(count_messages(&device, group).await, 1);
 }

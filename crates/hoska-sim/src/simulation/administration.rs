@@ -32,6 +32,9 @@ impl Simulation {
         let call = |engine: &mut hoska_device::Engine| {
             engine.set_role(Topic(topic.0), UserId(user.0), role)
         };
+        if is_admin {
+            self.wait_for_round(device, topic)?;
+        }
         untrack_queued_grants(self, (device, group), user);
         let outcome = if is_admin {
             self.record_regrant(device, topic, user);

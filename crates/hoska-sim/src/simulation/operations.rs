@@ -140,6 +140,7 @@ impl Simulation {
         if self.is_running(device) && !self.engine(device).is_caught_up(Topic(topic.0))? {
             self.wait_for_precondition(device, Precondition::CatchUp)?;
         }
+        self.wait_for_round(device, topic)?;
         let outcome = self
             .call_engine(device, |engine| engine.admit_members(Topic(topic.0), &admission, role))?;
         if !matches!(outcome, Outcome::Refused) {
@@ -244,6 +245,22 @@ impl Simulation {
             let has_run = self.advance(deadline)?;
             ensure!(has_run, Soundness, "device {device} delays a call past its timeout");
         }
+    }
+
+    /// Lets a device that has caught up compare the group before a grant, as the runtime does.
+    pub(super) fn wait_for_round(&mut self, device: usize, topic: Id) -> Result<(), Violation> {
+        const TIMEOUT: Duration = Duration::from_secs(5);
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        let (topic, deadline) = (Topic(topic.0), self.get_time() + TIMEOUT);
+        // The grant itself reports an error.
+        while self.get_time() < deadline
+            && self.is_running(device)
+            && matches!(self.engine(device).is_caught_up(topic), Ok(true))
+            && matches!(self.engine(device).prepare_change(topic), Ok(false))
+        {
+            self.wait_for_precondition(device, Precondition::Delay(POLL_INTERVAL))?;
+        }
+        Ok(())
     }
 
     fn find_contact(&mut self, device: usize) -> Result<Option<String>, Violation> {

@@ -87,7 +87,7 @@ async fn close_group(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.close_group(group_id)).await?;
+    device.close_group(group_id).await?;
     Ok(NoContent)
 }
 

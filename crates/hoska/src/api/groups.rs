@@ -133,7 +133,7 @@ async fn remove_member(
     JsonBody(options): JsonBody<LeaveOptions>,
 ) -> Result<NoContent, Error> {
     if device.call(Engine::get_identity).await?.user_id == Some(user_id) {
-        device.exclude(move |engine| engine.leave_group(group_id, &options)).await?;
+        device.leave_group(group_id, options).await?;
     } else if options.successor.is_some() || options.close {
         return Err(Error::invalid_argument("successor and close need the caller's own user_id"));
     } else {

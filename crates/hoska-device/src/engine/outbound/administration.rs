@@ -50,22 +50,6 @@ impl Engine {
         })
     }
 
-    /// Returns false, and requests a comparison with relays, if those are reachable and may have a
-    /// removal in the group that the device lacks.
-    pub fn prepare_rename(&mut self, group_id: GroupId) -> Result<bool, Error> {
-        self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
-            transaction.check_not_blocked(group_id)?;
-            let is_ready = transaction.memory.are_relays_unreachable
-                || !transaction.is_live_in(group_id)?
-                || transaction.is_ready_to_seal(group_id)?;
-            if !is_ready {
-                transaction.memory.groups_with_work.insert(group_id);
-            }
-            Ok(is_ready)
-        })
-    }
-
     /// Closes a group for good: its messages stay readable, and nobody can send or be added.
     pub fn close_group(&mut self, group_id: GroupId) -> Result<(), Error> {
         self.transact(|transaction| transaction.close_group(group_id))

@@ -40,6 +40,7 @@ impl Transaction<'_> {
         needs_sync: bool,
     ) -> Result<(), Error> {
         let Authored { group: topic, events, secrets, invitations } = authored;
+        self.check_sync(topic)?;
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
         let has_membership_event = events.iter().any(|event| event.header().key_id().is_some());
         let group = self.find_group(topic)?.filter(|_| has_membership_event);

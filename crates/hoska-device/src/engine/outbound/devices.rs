@@ -32,7 +32,7 @@ impl Engine {
                 if transaction.delegate_log_delivery(topic)? {
                     continue;
                 }
-                if transaction.has_current_view(topic)? {
+                if transaction.is_ready_to_seal(topic)? {
                     transaction.rotate_if_logs_are_missing(topic)?;
                 } else {
                     transaction.require_rotation(topic)?;

@@ -128,21 +128,26 @@ impl Transaction<'_> {
         self.update_invitee_inboxes(topic)
     }
 
-    /// A pending cascade may be about to apply a removal, so it defers sealing too, and so does the
-    /// part of it that exceeded the quota of held events.
+    /// Returns whether a draft, a grant, a link or a rename can be sealed now instead of being queued.
     pub(super) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.has_current_round(topic)?
+            && !self.has_queued_removals(topic)?
+            && self.find_blocker(topic)?.is_none())
+    }
+
+    /// Returns whether the group is synced and has applied what its round has supplied. A pending
+    /// cascade may be about to apply a removal, and so may the part of it that exceeded the quota of
+    /// held events.
+    pub(super) fn has_current_round(&mut self, topic: Topic) -> Result<bool, Error> {
         if self.memory.is_synced(topic) {
             self.repeat_grant_lookups(topic)?;
         }
         Ok(self.memory.is_synced(topic)
-            && !self.has_queued_removals(topic)?
             && self.gate.get_counts().pending == 0
-            && !self.gate.is_refetching(topic)?
-            && self.find_blocker(topic)?.is_none())
+            && !self.gate.is_refetching(topic)?)
     }
 
-    /// Returns true if the device has caught up with the group, so that a grant or link is judged by
-    /// the closures and exclusions that are saved.
+    /// Returns true if the device has caught up with the group at some time. That allows no sealing.
     pub fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
         Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
             || self.memory.is_synced(topic))

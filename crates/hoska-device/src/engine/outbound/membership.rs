@@ -178,7 +178,7 @@ impl Transaction<'_> {
         let is_checked = users().all(|user| admission.lookups.contains_key(&user));
         let needs_relays = timing == Timing::AfterSync
             && (has_joiner || role == hoska_group::Role::Admin)
-            && !(is_checked && self.has_current_view(topic)?)
+            && !(is_checked && self.is_ready_to_seal(topic)?)
             && self.uses_relays()?;
         // A readmission need not wait for drafts, because it restores their interval anyway.
         let needs_drafts = has_joiner && !admission.is_readmission;

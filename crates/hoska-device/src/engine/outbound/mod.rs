@@ -17,6 +17,7 @@ mod restored_drafts;
 mod reviews;
 mod rotation;
 mod sealing;
+mod sync_check;
 mod unchecked_grants;
 mod unconfirmed_grants;
 mod unsaved_grants;
