@@ -58,6 +58,8 @@ struct Refresh {
     min_time: SyncTime,
     start_time: Time,
     deadline: Time,
+    /// Whether a lost connection has restarted the fallback.
+    has_redialed: bool,
 }
 
 /// Replaces a confirmation by rounds on every path that the device has.
@@ -114,6 +116,17 @@ impl Freshness {
         self.fallbacks.values_mut().for_each(|fallback| *fallback = Fallback::new(timeout, now));
     }
 
+    /// Gives the device `timeout` to redial a relay that was responsive until its connection closed.
+    /// Drafts wait for that once, so a relay that keeps closing connections cannot block them.
+    pub fn record_lost_connection(&mut self, timeout: Duration, now: Time) {
+        for (topic, fallback) in &mut self.fallbacks {
+            let refresh = self.refreshes.get_mut(topic);
+            if refresh.is_none_or(|refresh| !std::mem::replace(&mut refresh.has_redialed, true)) {
+                fallback.end_time = fallback.end_time.max(now + timeout);
+            }
+        }
+    }
+
     /// Forgets which relays have failed to answer if the device has been suspended since, because they
     /// may be reachable now. Returns whether there were any.
     pub fn follow_suspension(
@@ -141,7 +154,7 @@ impl Freshness {
     /// Makes the unconfirmed topics wait for a new connection, whose relay may have a removal.
     pub fn revoke_fallbacks(&mut self, replica: &mut impl Replica, now: Time) {
         for (topic, fallback) in &self.fallbacks {
-            if now >= fallback.end_time && self.sync_times.remove(topic).is_some() {
+            if now >= fallback.start_time && self.sync_times.remove(topic).is_some() {
                 replica.set_sync_time(*topic, None);
             }
         }
@@ -165,8 +178,9 @@ impl Freshness {
             if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time) {
                 continue;
             }
-            let new_refresh = Refresh { min_time, start_time: now, deadline };
-            let refresh = self.refreshes.entry(topic).or_insert(new_refresh);
+            let start_refresh =
+                || Refresh { min_time, start_time: now, deadline, has_redialed: false };
+            let refresh = self.refreshes.entry(topic).or_insert_with(start_refresh);
             reconciler.discard_control_rounds(topic, refresh.min_time);
             let is_downloading = reconciler.is_downloading(topic, Class::Control);
             if is_downloading {
@@ -175,7 +189,7 @@ impl Freshness {
                 let paths = reconciler.list_uncompared_paths(topic);
                 self.timed_out_paths.extend(paths.into_iter().map(|path| (topic, path)));
                 self.is_unanswered |= reconciler.list_latest_rounds(topic).is_empty();
-                *refresh = Refresh { min_time, start_time: now, deadline };
+                *refresh = start_refresh();
                 reconciler.discard_control_rounds(topic, min_time);
             }
             // The remaining rounds may have ended while the discarded ones still confirmed the topic.

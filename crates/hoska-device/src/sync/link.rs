@@ -23,7 +23,7 @@ pub(super) const FAULT_MEMORY: Duration = Duration::from_secs(60);
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 /// A longer round trip was measured across a stall, and must not extend the timeouts.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A link with a shorter round trip is not 2G.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// In bytes per second. The windows of a slower link drain within seconds even over 2G.
@@ -64,6 +64,8 @@ pub(super) struct Link {
     pub purpose: Purpose,
     pub phase: Phase,
     pub started_at: Time,
+    /// Whether a draft waits for the outcome of this attempt, which no later one then displaces.
+    pub is_awaited: bool,
     /// When a listener or a direct connection was last needed, or a trial sent its query.
     pub last_use_time: Time,
     pub round_trip: Duration,
@@ -117,6 +119,7 @@ impl Link {
             purpose,
             phase: Phase::Connecting,
             started_at: now,
+            is_awaited: false,
             last_use_time: now,
             round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,

@@ -157,3 +157,21 @@ fn check_change_is_hidden(make_change: impl FnOnce(&mut Peer, GroupId, UserId)) 
     bob.finish_sync(group);
     assert!(bob.get_group(group).unwrap().members != previous_members, "the change is lost");
 }
+
+#[test]
+fn refused_call_leaves_no_group_waiting_for_a_lookup() {
+    let [mut alice, mut bob] = ["Alice", "Bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.mark_synced(group);
+    // An outage makes the lookup for Bob's unsaved grant outdated.
+    let inbox = alice.get_inbox();
+    alice.set_control_synced(inbox, false);
+    alice.read_clock();
+    alice.set_control_synced(inbox, true);
+    alice.request_rename(group, &"x".repeat(10_000)).unwrap_err();
+
+    let operation_id = alice.queue_draft(group, build_message("Water is rising"));
+    assert!(!alice.list_unchecked_users().unwrap().is_empty(), "expected a new lookup");
+    alice.finish_sync(group);
+    assert!(alice.get_operation(operation_id).unwrap().event_id.is_some());
+}

@@ -241,6 +241,24 @@ fn new_connection_ends_the_sealing_without_a_confirmation() {
 }
 
 #[test]
+fn relay_whose_connection_has_closed_is_redialed_before_a_draft_is_sealed() {
+    let (mut world, mut history, author) = start_partition();
+    let (admin, holder) = (0, (world.find_edge(author) + 1) % 3);
+    world.relays[holder].is_port_closed = false;
+    omit_live_events(&mut world.relays[holder]);
+    world.set_offline(admin, false);
+    world.run_for(2 * PROMISE);
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    world.run_for(PROMISE);
+    save_removal(&mut world, admin, &mut history);
+    assert!(!world.devices[author].replica.has_events(&history.events));
+
+    world.reset_connection(author, holder);
+    seal_draft(&mut world, author, history.topic, PROMISE);
+    assert!(world.devices[author].replica.has_events(&history.events));
+}
+
+#[test]
 fn silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 400);
     let edge = world.find_edge(author);
@@ -349,13 +367,27 @@ fn draft_costs_one_round_trip_behind_a_full_buffer() {
 /// The late frames are also those of a full buffer, so the device waits for one such round trip.
 #[test]
 fn peers_stand_in_one_presumed_round_trip_after_a_brief_return_of_the_uplink() {
+    measure_wait_after_a_brief_return();
+}
+
+/// An expected failure of the README's known issues.
+#[test]
+#[should_panic(expected = "a LAN delivery takes over ten seconds")]
+fn peers_stand_in_within_ten_seconds_after_a_brief_return_of_the_uplink() {
+    assert!(
+        measure_wait_after_a_brief_return() <= PROMISE,
+        "a LAN delivery takes over ten seconds"
+    );
+}
+
+fn measure_wait_after_a_brief_return() -> Duration {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
     world.stall_link(author, Duration::from_secs(12));
     world.run_for(Duration::from_millis(12_200));
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
     world.cut_connections(author);
     world.get_replica(author).groups_with_drafts.insert(history.topic);
-    world.run_until(PROMISE * 3 / 2, |world| can_peers_stand_in(world, author, history.topic));
+    world.run_until(PROMISE * 3 / 2, |world| can_peers_stand_in(world, author, history.topic))
 }
 
 #[test]
@@ -397,6 +429,44 @@ fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
             assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
             can_seal(world, author, history.topic)
         });
+    }
+}
+
+#[test]
+fn attempt_that_follows_a_draft_is_kept_until_peers_stand_in() {
+    for outage_seconds in 20..40 {
+        let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+        world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+        world.cut_connections(author);
+        world.run_for(Duration::from_secs(outage_seconds));
+        // No earlier attempt is answered.
+        world.devices[author].profile.round_trip = 100 * PROMISE;
+        world.run_for(Duration::from_secs(1));
+
+        world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
+        // The first response follows two round trips.
+        world.devices[author].profile.round_trip = Duration::from_millis(2700);
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.run_until(PROMISE, |world| {
+            assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
+            world.get_connectivity(author).edge.is_some()
+        });
+    }
+}
+
+#[test]
+fn peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    // A relay accepts a connection after two round trips.
+    world.devices[author].profile.round_trip = Duration::from_millis(1200);
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = 1000 * PROMISE);
+    world.cut_connections(author);
+    world.run_for(2 * PROMISE);
+    for _ in 0..20 {
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.run_until(MAX_SYNC_AGE, |world| can_peers_stand_in(world, author, history.topic));
+        world.get_replica(author).groups_with_drafts.clear();
+        world.run_for(Duration::from_millis(700));
     }
 }
 

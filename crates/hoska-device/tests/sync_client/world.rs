@@ -289,6 +289,17 @@ impl World {
         }
     }
 
+    /// Closes the device's current connections to `relay` at both ends.
+    pub fn reset_connection(&mut self, device: usize, relay: usize) {
+        for ((index, connection), (end, accepted)) in self.routes.clone() {
+            if (index, end) == (device, relay) {
+                self.handle_event(Event::Closed(Endpoint::Device(device, connection)));
+                self.handle_event(Event::Closed(Endpoint::Relay(relay, accepted)));
+            }
+        }
+        self.cut_connection(device, relay);
+    }
+
     /// Cuts all connections of the device, as a NAT timeout does.
     pub fn cut_connections(&mut self, device: usize) {
         (0..self.relays.len()).for_each(|relay| self.cut_connection(device, relay));

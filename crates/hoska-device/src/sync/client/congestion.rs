@@ -10,8 +10,8 @@ use std::time::Duration;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 
 use super::Client;
-use crate::sync::Time;
 use crate::sync::confirmations::get_fallback_timeout;
+use crate::sync::{ConnectionId, Time};
 
 /// Bounds how long downloads pause for one attempt, beside the round trips of a handshake and a round.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
@@ -22,11 +22,11 @@ const MAX_SLOW_REQUEST_LENGTH: usize = 3 * MAX_INLINE_LENGTH;
 impl Client {
     /// Closes the connections that owe pages whose length was chosen for a much faster link.
     pub(super) fn discard_oversized_pages(&mut self, now: Time) {
-        for &connection in self.sessions.keys() {
+        for connection in Vec::from_iter(self.sessions.keys().copied()) {
             if self.links.get(connection).is_some_and(|link| link.has_slowed_down(now))
                 && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH
             {
-                self.links.remove_link(connection);
+                self.replace_connection(connection, now);
             }
         }
     }
@@ -45,12 +45,9 @@ impl Client {
         for connection in Vec::from_iter(self.sessions.keys().copied()) {
             let Some(link) = self.links.get(connection) else { continue };
             if has_drafts && (is_buffer_full || link.is_lagging(now)) {
-                // Its relay is reachable, so the others do not stand in for it before it is redialed.
-                let timeout = get_fallback_timeout(link.get_bounded_round_trip());
-                self.freshness.restart_fallbacks(timeout, now);
                 let round_trip = link.get_bounded_round_trip() + link.queue_delay;
                 self.pause_end_time = Some(now + MAX_PAUSE + round_trip * PAUSE_ROUND_TRIP_COUNT);
-                self.links.remove_link(connection);
+                self.replace_connection(connection, now);
             }
         }
         self.pause_end_time = self.get_pause_end_time(now).filter(|time| now < *time);
@@ -58,6 +55,14 @@ impl Client {
         let mut links = self.sessions.keys().filter_map(|id| self.links.get(*id));
         self.reconciler.is_paused = self.pause_end_time.is_some()
             || (has_drafts && links.any(|link| link.has_live_queue(now)));
+    }
+
+    /// Closes a connection whose relay is reachable, so the others do not stand in for that relay
+    /// before it is redialed.
+    fn replace_connection(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get(connection) else { return };
+        self.freshness.restart_fallbacks(get_fallback_timeout(link.get_bounded_round_trip()), now);
+        self.links.remove_link(connection);
     }
 
     pub(super) fn get_pause_end_time(&self, now: Time) -> Option<Time> {

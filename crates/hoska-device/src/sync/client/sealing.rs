@@ -28,8 +28,18 @@ pub(super) struct Outage {
     is_accepted: bool,
     /// The replica's clock at the latest step.
     step_time: SyncTime,
-    /// Since when each group has had drafts.
-    draft_times: BTreeMap<Topic, Time>,
+    /// When a handshake was last overdue.
+    overdue_time: Option<Time>,
+    /// Those of the groups with drafts.
+    redials: BTreeMap<Topic, Redial>,
+}
+
+/// The attempts since a group has had drafts.
+#[derive(Clone, Copy)]
+struct Redial {
+    start_time: Time,
+    /// Whether a handshake had just been overdue then, so that an accepted attempt is no progress.
+    is_relay_hung: bool,
 }
 
 /// `accept_delay` is a round trip, unless it includes an outage.
@@ -61,21 +71,30 @@ impl Client {
             replica.monitor_suspensions();
         }
         let groups = replica.get_groups_with_drafts();
-        let find_draft_time = |topic| outage.as_ref()?.draft_times.get(topic).copied();
-        if outage.is_some() && groups.iter().any(|topic| find_draft_time(topic).is_none()) {
+        let find_redial = |topic| outage.as_ref()?.redials.get(topic).copied();
+        if outage.is_some() && groups.iter().any(|topic| find_redial(topic).is_none()) {
             self.links.expedite_attempts();
         }
         let start_time = request_time.filter(|_| outage.is_none()).unwrap_or(now);
-        let draft_times = groups
+        let is_overdue = self
+            .links
+            .iter_accepted()
+            .any(|(accept_time, delay)| now >= accept_time + estimate_handshake_time(delay));
+        let overdue_time =
+            is_overdue.then_some(now).or(outage.as_ref().and_then(|it| it.overdue_time));
+        let is_relay_hung = overdue_time.is_some_and(|time| now < time + FIRST_ANSWER_TIMEOUT);
+        let redials = groups
             .iter()
-            .map(|topic| (*topic, find_draft_time(topic).unwrap_or(start_time)))
+            .map(|topic| {
+                (*topic, find_redial(topic).unwrap_or(Redial { start_time, is_relay_hung }))
+            })
             .collect();
         let accept_delay = self.links.find_accept_delay();
         let is_accepted = accept_delay.is_some();
         self.outage = is_silent.then(|| match outage {
             // A captive portal accepts every attempt, so only the first one is progress.
             Some(outage) if outage.is_accepted || !is_accepted => {
-                Outage { step_time, draft_times, ..outage }
+                Outage { step_time, overdue_time, redials, ..outage }
             }
             _ => {
                 let timeout = match (&outage, request_time) {
@@ -91,7 +110,7 @@ impl Client {
                     .max(accept_delay.map(estimate_handshake_time).unwrap_or_default());
                 let deadline = now + self.estimate_subscription_time(now) + timeout;
                 let deadline = outage.map_or(deadline, |outage| deadline.max(outage.deadline));
-                Outage { deadline, is_accepted, step_time, draft_times }
+                Outage { deadline, is_accepted, step_time, overdue_time, redials }
             }
         });
         replica.set_relays_unreachable(
@@ -112,8 +131,11 @@ impl Client {
             None if self.links.has_unanswered_attempt() => UNREACHABLE_TIMEOUT,
             None => MIN_DIAL_TIME,
         };
-        let draft_times = self.outage.iter().flat_map(|outage| &outage.draft_times);
-        draft_times.map(move |(topic, time)| (*topic, *time + timeout))
+        let redials = self.outage.iter().flat_map(|outage| &outage.redials);
+        redials.map(move |(topic, redial)| {
+            let limit = if redial.is_relay_hung { FIRST_ANSWER_TIMEOUT } else { Duration::MAX };
+            (*topic, redial.start_time + timeout.min(limit))
+        })
     }
 
     pub(super) fn get_outage_deadline(&self, now: Time) -> Option<Time> {

@@ -6,6 +6,8 @@ use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
 use super::Client;
 use crate::Error;
 use crate::replica::Replica;
+use crate::sync::confirmations::get_fallback_timeout;
+use crate::sync::link::MAX_ROUND_TRIP;
 use crate::sync::reconciler::SYNCED_CLASSES;
 use crate::sync::session::Session;
 use crate::sync::subscriptions::InterestChange;
@@ -89,6 +91,12 @@ impl Client {
         }
         let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
+        for route in self.reconciler.routes() {
+            if route.is_responsive && !self.sessions.contains_key(&route.connection) {
+                let timeout = get_fallback_timeout(route.round_trip.min(MAX_ROUND_TRIP));
+                self.freshness.record_lost_connection(timeout, now);
+            }
+        }
         self.reconciler.set_routes(&routes, self.get_request_delay(), now);
         let mut new_connections = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {

@@ -2,7 +2,7 @@
 
 use hoska_wire::{RelayEntry, RelayId};
 
-use super::{ABANDON_TIMEOUT, Links};
+use super::{ABANDON_TIMEOUT, Links, MAIN_CONNECTION_COUNT};
 use crate::sync::dialer::{MAX_ATTEMPT_COUNT, Need};
 use crate::sync::link::{Link, Phase, Purpose};
 use crate::sync::{ConnectionId, Time};
@@ -36,6 +36,7 @@ impl Links {
     /// Ends the backoffs of failed attempts, because a draft waits for the outcome of new ones.
     pub fn expedite_attempts(&mut self) {
         self.dialer.cancel_backoffs();
+        self.awaited_relays = Some(Vec::new());
     }
 
     /// Also replaces the unanswered attempts, which the kernel may not repeat for seconds.
@@ -151,7 +152,9 @@ impl Links {
             }
             self.dialer.record_attempt(now);
             let mut unanswered = self.list_attempts(Phase::Connecting);
-            unanswered.retain(|id| now < self.links[id].started_at + ABANDON_TIMEOUT);
+            unanswered.retain(|id| {
+                !self.links[id].is_awaited && now < self.links[id].started_at + ABANDON_TIMEOUT
+            });
             if unanswered.len() > MAX_ATTEMPT_COUNT {
                 // The oldest is kept, because a slow link may need all of its time.
                 self.abandon_attempt(unanswered[1]);
@@ -226,6 +229,14 @@ impl Links {
         self.next_id += 1;
         let mut link = Link::new(&entry, purpose, now);
         link.queue_delay = self.get_queue_delay();
+        if let Some(relays) = &mut self.awaited_relays
+            && purpose == Purpose::Subscription
+            && relays.len() < MAIN_CONNECTION_COUNT
+            && !relays.contains(&entry.id)
+        {
+            relays.push(entry.id);
+            link.is_awaited = true;
+        }
         self.links.insert(connection, link);
         self.opened.push((connection, entry));
         connection

@@ -46,6 +46,8 @@ pub(super) struct Links {
     demand: Demand,
     directory: Directory,
     dialer: Dialer,
+    /// The first relays that were dialed since [`Self::expedite_attempts`].
+    awaited_relays: Option<Vec<RelayId>>,
     credential_signature: Signature,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
@@ -70,6 +72,7 @@ impl Links {
             demand: Demand::new(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
+            awaited_relays: None,
             credential_signature: network.credential.signature,
             suspicions: RecentCount::new(FAULT_MEMORY),
             next_id: 0,

@@ -116,8 +116,13 @@ impl Links {
 
     /// Returns the least time that a relay took to accept a connection whose handshake is pending.
     pub fn find_accept_delay(&self) -> Option<Duration> {
+        self.iter_accepted().map(|(_, delay)| delay).min()
+    }
+
+    /// Iterates over the pending handshakes, each with the time and the delay of its acceptance.
+    pub fn iter_accepted(&self) -> impl Iterator<Item = (Time, Duration)> {
         let links = self.links.values().filter(|link| link.phase == Phase::Accepted);
-        links.map(|link| link.last_progress.saturating_sub(link.started_at)).min()
+        links.map(|link| (link.last_progress, link.last_progress.saturating_sub(link.started_at)))
     }
 
     /// Iterates over the edge and the auditors.
