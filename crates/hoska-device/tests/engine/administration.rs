@@ -147,15 +147,14 @@ fn check_change_is_hidden(make_change: impl FnOnce(&mut Peer, GroupId, UserId)) 
     let expected_members = mallory.get_group(group).unwrap().members;
 
     make_change(&mut bob, group, carol.get_user_id());
+    bob.pull(&mut alice);
+    bob.finish_sync(group);
+    let previous_members = alice.get_group(group).unwrap().members;
+    assert!(bob.get_group(group).unwrap().members != previous_members, "the change is lost");
     let uploads = bob.list_uploads(Class::Control, 0, 1000, usize::MAX).unwrap();
     mallory.deliver(uploads.into_iter().map(|upload| upload.envelope).collect());
     let members = mallory.get_group(group).unwrap().members;
     assert!(members == expected_members, "the removed member has read the change");
-
-    let previous_members = alice.get_group(group).unwrap().members;
-    bob.pull(&mut alice);
-    bob.finish_sync(group);
-    assert!(bob.get_group(group).unwrap().members != previous_members, "the change is lost");
 }
 
 #[test]

@@ -14,6 +14,9 @@ fn add_without_upload(admin: &mut Peer, group: GroupId, user: &mut Peer) {
     admission.lookups.insert(user.get_user_id(), LookupOutcome::Complete);
     admin.mark_synced(group);
     admin.admit_members(group, &admission, Role::Member).unwrap();
+    // Like a draft, the grant repeats the lookup for the unsaved creation of the group.
+    admin.mark_synced(group);
+    admin.finish_work();
     assert_eq!(admin.get_member_names(group).len(), 2);
 }
 
