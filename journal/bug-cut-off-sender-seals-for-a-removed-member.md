@@ -9,6 +9,10 @@ Row K13, rank 1. Status: partly fixed.
 **Fix.** Slow relays, one faulty relay and LAN peers beside reachable relays no longer cause it:
 [bug-synced-state-survives-a-gap.md](bug-synced-state-survives-a-gap.md).
 
+An export sealed every draft at once, even on a device that was about to connect. It now seals only in groups that are synced or whose relays are
+unreachable, and fails after 12 s otherwise (`export_seals_drafts_after_a_removal_that_reachable_relays_have`, `export_seals_drafts_once_no_relay_has_answered`).
+In a dead zone, an export with something to seal therefore waits up to 8.5 s, unless the device is in offline mode.
+
 **What remains.** Two histories give a cut-off sender the same input: a removal was saved where it cannot reach, or none was. The second must
 deliver, so the first leaks. Waiting would end delivery in every partition, on a LAN and by file.
 

@@ -1,8 +1,16 @@
 # A LAN message is late behind hung relays
 
-Rank 3. Status: open, not attempted. It is a cost of `71b28aa`, which closed a leak; `f0017b5` delivers at once.
+Rank 3. Status: fixed. It was a regression of `71b28aa`, which closed a leak.
 
-An independent tester (a model) of that change found it. While relays accept connections and never answer, each isolated LAN message waits 6 s plus
-two round trips: 10.8 s at a round trip of 2.4 s. `iter_redial_deadlines` has no bound, and one would let a LAN peer stand in for a slow relay again.
+**Found by** an independent tester (a model) of that change.
 
-Script: `sync/lan_message_is_late_behind_hung_relays`, which failed in two of two runs.
+**How it showed.** While relays accepted connections and never answered, each isolated LAN message waited 6 s plus two round trips: 10.8 s at 2.4 s.
+
+**Cause.** Every pending handshake counted as progress, also one that had been unanswered for half a minute.
+
+**Fix.** If a handshake was overdue just before the draft, the wait is at most 8.5 s, as after a start. A hung relay that resumes answers the pending handshakes
+in half a round trip. A first acceptance after an outage still extends the wait in full, so the leak of a slow uplink that returns stays closed.
+
+**Cost.** If hung relays are restarted just before the draft, the new handshake must end in 8.5 s. That needs a round trip below about 3.4 s.
+
+**Tests.** `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung`, and `repro/sync/lan_message_is_late_behind_hung_relays`.
