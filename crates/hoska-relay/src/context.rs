@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
+use crate::endpoint::Time;
 use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
 use crate::shard::Quotas;
@@ -22,7 +23,8 @@ pub(crate) enum Confirmation {
     /// The directory is only configured. It may lack revocations, so no device is admitted.
     Missing,
     /// A majority of its relays has started on empty disks with it. That is the start of a new
-    /// network, but also a replacement of the first disks of one that has grown.
+    /// network, but also a replacement of the first disks of one that has grown. The only relay of a
+    /// directory needs the operator's confirmation instead.
     Presumed,
     /// It goes back to a disk that an earlier release has written.
     Inherited,
@@ -37,8 +39,8 @@ pub(crate) struct Context {
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
     pub directory_confirmation: Mutex<Confirmation>,
-    /// The newest directory version that a majority of its relays has announced since the start.
-    pub majority_directory_version: Mutex<Option<u64>>,
+    /// The directory version that all of its relays are known to have, and when that evidence expires.
+    pub unanimous_directory: Mutex<Option<(u64, Time)>>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -57,7 +59,7 @@ impl Context {
             metrics,
             awaited_relays: Mutex::default(),
             directory_confirmation: Confirmation::Inherited.into(),
-            majority_directory_version: Mutex::default(),
+            unanimous_directory: Mutex::default(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]

@@ -119,6 +119,8 @@ pub(crate) enum RouterInput {
 
     // From the operator.
     Directory(SignedDirectory),
+    /// A client with the operator key has published the directory that this relay uses.
+    OperatorConfirmation,
 }
 
 pub(crate) struct DevicePublish {
@@ -205,6 +207,7 @@ pub(crate) enum HolderInput {
         request: PeerRequest,
         envelopes: Vec<Bytes>,
         has_stand_in: bool,
+        is_repair: bool,
     },
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].

@@ -76,6 +76,8 @@ define_metrics! {
     repaired_events: Counter = Counter::default(),
     /// Events that were deleted at the end of the retention period.
     expired_events: Counter = Counter::default(),
+    /// How long a due sweep has waited for all relays to confirm the retention period.
+    retention_delay_seconds: Gauge = Gauge::default(),
     /// Stored events, and parts of the log, that are corrupt or unreadable and not replaced yet.
     damaged_events: Gauge = Gauge::default(),
     /// Stored events.

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::context::Confirmation;
 use crate::fragments::UploadKey;
 use crate::shares::Requester;
-use crate::store::{Bucket, ExpiryFilter, IdPage, Listing};
+use crate::store::{Bucket, IdPage, Listing};
 use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/4";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/5";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
@@ -52,6 +52,8 @@ pub(crate) enum PeerFrame {
         envelopes: EnvelopeBatch,
         /// True if a stand-in's receipt may make the events saved.
         has_stand_in: bool,
+        /// See [`hoska_wire::frame::DeviceFrame::Publish`].
+        is_repair: bool,
     },
     Query {
         request_id: PeerRequestId,
@@ -219,8 +221,8 @@ pub(crate) struct OfferItem {
 pub(crate) enum PullRequest {
     /// The fingerprints of the buckets in an inclusive range.
     Buckets([Bucket; 2]),
-    /// The IDs in each bucket's arrival order, which puts dependencies first.
-    Ids(Listing, ExpiryFilter),
+    /// The IDs in each bucket's arrival order, which puts dependencies first, and the requester's horizon.
+    Ids(Listing, Epoch),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),
     /// The expired epochs from this one on.

@@ -19,7 +19,9 @@ use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
 use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Class, Directory, Envelope, Network, RelayEntry, SignedDirectory, Topic, tls};
+use hoska_wire::{
+    Class, Credential, Directory, Envelope, Network, RelayEntry, SignedDirectory, Topic, tls,
+};
 use support::client::{
     Client, RunningRelay, TIMEOUT, create_network, load_config, wait_for_status, wait_until_ready,
 };
@@ -349,6 +351,24 @@ async fn first_relay_of_a_grown_network_admits_no_device_on_an_empty_disk() {
 }
 
 #[tokio::test]
+async fn only_relay_of_a_copied_directory_admits_no_device_until_the_operator_publishes() {
+    let [root, machine] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let operator = create_network(root.path(), 1);
+    let (network, entry) = (operator.issue_credential(), &operator.directory().relays[0]);
+    let directory_file = machine.path().join("directory.json");
+    files::write_json(&directory_file, &network.directory).unwrap();
+    let relay = RunningRelay::start(RelayConfig { directory_file, ..load_config(&operator, 0) });
+    wait_for_status(&network, entry, |_| true).await;
+    // A later directory may have revoked this credential.
+    assert!(!admin::publish_directory(&network, entry).await.unwrap().is_ready);
+    let frame = Client::connect(&network, entry).await.receive_frame().await;
+    assert!(matches!(frame, Some(RelayFrame::Close(Refusal::Unavailable { .. }))), "{frame:?}");
+    admin::publish_directory(&operator.get_publishing_network(), entry).await.unwrap();
+    wait_until_ready(&operator).await;
+    relay.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn presumed_first_directory_yields_to_that_of_an_upgraded_network() {
     let (mut cluster, first_directory, revoked) = start_grown_network().await;
     let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));
@@ -362,6 +382,14 @@ async fn presumed_first_directory_yields_to_that_of_an_upgraded_network() {
     fs::remove_dir_all(&configs[0].data_dir).unwrap();
     fs::remove_file(newest_file).unwrap();
     let lone_relay = RunningRelay::start(configs[0].clone());
+    wait_for_status(&network, &directory.relays[0], |_| true).await;
+    let key = files::read_key(&cluster.root.path().join("operator.key")).unwrap();
+    let outdated_network = Network {
+        directory: first_directory.clone().sign(&key),
+        credential: Credential::issue(&key, key.clone()),
+        ..network.clone()
+    };
+    admin::publish_directory(&outdated_network, &directory.relays[0]).await.unwrap();
     wait_for_directory_file(&configs[0].data_dir.join("directory.json"), first_directory.version)
         .await;
     lone_relay.stop().await.unwrap();

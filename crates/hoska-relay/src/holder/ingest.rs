@@ -53,6 +53,7 @@ struct Publish {
     unstaged: VecDeque<Envelope>,
     is_backfill: bool,
     has_stand_in: bool,
+    is_repair: bool,
     cost: usize,
     expires_at: Time,
 }
@@ -75,6 +76,7 @@ impl Holder {
         request: PeerRequest,
         encodings: &[Bytes],
         has_stand_in: bool,
+        is_repair: bool,
         now: Time,
     ) {
         let cost = get_publish_cost(encodings);
@@ -97,6 +99,7 @@ impl Holder {
             ids: Receipt::list_covered_ids(&envelopes),
             is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
             has_stand_in,
+            is_repair,
             unstaged: envelopes.into_iter().chain(entries).collect(),
             cost,
             expires_at: now + PARK_TIMEOUT,
@@ -118,7 +121,8 @@ impl Holder {
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
             match self.stage_event(envelope, is_live)? {
-                Staging::New | Staging::Known => {}
+                Staging::New => {}
+                Staging::Known => self.writer.renew_event(envelope, publish.is_repair)?,
                 _ if first_refusal.is_some() => {}
                 Staging::MissingDependency(id) => return self.park_publish(publish, id, now),
                 Staging::Refused(refusal @ Refusal::Invalid(_)) => first_refusal = Some(refusal),

@@ -108,8 +108,8 @@ impl Holder {
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            HolderInput::Publish { request, envelopes, has_stand_in } => {
-                self.ingest_publish(request, &envelopes, has_stand_in, now)
+            HolderInput::Publish { request, envelopes, has_stand_in, is_repair } => {
+                self.ingest_publish(request, &envelopes, has_stand_in, is_repair, now)
             }
             HolderInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
@@ -202,9 +202,6 @@ impl Holder {
             self.writer.stage_checkpoint();
             self.writer.flush_index()?;
         }
-        if !self.is_retention_period_confirmed() {
-            return Ok(());
-        }
         self.advance_sweep(now)
     }
 
@@ -261,6 +258,7 @@ impl Holder {
 
     fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.topology = topology;
+        self.retention.restart_deletion();
         self.list_peer_ids().into_iter().try_for_each(|id| self.restart_scan(id))?;
         self.update_progress();
         Ok(())

@@ -11,12 +11,12 @@ use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::Holder;
-use super::pull_work::PullWork;
+use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
 use crate::message::Peer;
 use crate::protocol::{Lane, PeerFrame, PullResponse, parse_publish};
 use crate::storage::Result;
-use crate::store::{Bucket, ExpiryFilter};
+use crate::store::Bucket;
 
 /// The most pulls from one peer apart from those of its offers. Further dependencies are not
 /// requested; anti-entropy or the publishing device supplies them.
@@ -244,7 +244,13 @@ impl Holder {
             }
             (Some(PullResponse::Ids(page)), Some(listing), _) => {
                 pull.work.listing = page.next.filter(|next| *next > listing);
-                pull.work.add_missing_ids(&self.writer, pull.topic, listing, page)?;
+                pull.work.add_missing_ids(
+                    &self.writer,
+                    pull.topic,
+                    listing,
+                    page,
+                    pull.expiry_filter,
+                )?;
             }
             (Some(PullResponse::Buckets { buckets, next }), None, Some([first, last])) => {
                 pull.work.bucket_range = next.filter(|next| *next > first).map(|next| [next, last]);
@@ -279,6 +285,9 @@ impl Holder {
         while let Some(envelope) = queue.pop_front() {
             match self.stage_event(&envelope, pull.push_quota > 0)? {
                 Staging::New => {
+                    if let Some(time) = pull.work.storage_times.remove(&envelope.id()) {
+                        self.writer.set_storage_time(pull.topic, envelope.id(), time)?;
+                    }
                     self.context.metrics.repaired_events.inc();
                     pull.push_quota = pull.push_quota.saturating_sub(1);
                     pull.release_deferred(envelope.id(), &mut queue);

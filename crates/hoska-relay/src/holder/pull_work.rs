@@ -3,7 +3,7 @@
 //! A pull narrows from a range of buckets to the buckets that differ, to their IDs, to the missing
 //! events. It copies tombstones last, so that they cover what the peer has deleted meanwhile.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use hoska_wire::expiry::{ExpiredEpoch, TombstoneRange};
 use hoska_wire::query::MAX_LISTED_IDS;
@@ -11,7 +11,25 @@ use hoska_wire::{Epoch, EventId, Fingerprint, Topic};
 
 use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
 use crate::storage::Result;
-use crate::store::{Bucket, ExpiryFilter, IdPage, Listing, Store, StoreWriter};
+use crate::store::{AgedId, Bucket, IdPage, Listing, Store, StoreTime, StoreWriter};
+
+/// Selects the events that a home copies although it has their tombstones.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ExpiryFilter {
+    /// That of this relay's own deletions. A new disk has made none, and copies everything.
+    pub horizon: Epoch,
+    pub period: StoreTime,
+    pub is_peer_home: bool,
+}
+
+impl ExpiryFilter {
+    /// Accepts what was uploaded again, and not what another home has yet to delete. Stand-ins, new
+    /// disks and rebuilt indexes do not know which it is, so their ages decide.
+    fn is_copied(&self, event: &AgedId) -> bool {
+        let is_upload = event.is_restored || !self.is_peer_home;
+        event.age < if is_upload { self.period } else { self.period / 4 }
+    }
+}
 
 /// The next request is for the first field that is not empty.
 #[derive(Default)]
@@ -22,6 +40,9 @@ pub(super) struct PullWork {
     pub bucket_range: Option<[Bucket; 2]>,
     pub tombstone_range: Option<TombstoneRange>,
     pub first_expired_epoch: Option<Epoch>,
+    /// When the peer has stored the events of its last page that this relay may have deleted. Their
+    /// copies keep that age, or homes would renew them in turns.
+    pub storage_times: BTreeMap<EventId, StoreTime>,
 }
 
 impl PullWork {
@@ -57,7 +78,7 @@ impl PullWork {
         if self.listing.is_none() {
             self.listing = self.take_differing_buckets(store, topic)?;
         }
-        let request = self.listing.map(|listing| PullRequest::Ids(listing, filter));
+        let request = self.listing.map(|listing| PullRequest::Ids(listing, filter.horizon));
         Ok(request
             .or(self.bucket_range.map(PullRequest::Buckets))
             .or(self.tombstone_range.map(PullRequest::Tombstones))
@@ -86,22 +107,28 @@ impl PullWork {
         Ok(())
     }
 
-    /// Queues the events that this relay lacks of the peer's `page` of `listing`, except for old ones
-    /// with a tombstone.
+    /// Queues the events that this relay lacks of the peer's `page` of `listing`, except for those
+    /// with a tombstone that `filter` leaves out.
     pub fn add_missing_ids(
         &mut self,
         writer: &StoreWriter,
         topic: Topic,
         listing: Listing,
         IdPage { mut ids, old_ids, .. }: IdPage,
+        filter: ExpiryFilter,
     ) -> Result<()> {
-        for (bucket, id) in old_ids {
-            if !writer.has_tombstone(&topic, bucket.build_tombstone(id))? {
+        self.storage_times.clear();
+        for event @ AgedId { bucket, id, age, .. } in old_ids {
+            let is_deleted = writer.has_tombstone(&topic, bucket.build_tombstone(id))?;
+            if is_deleted || writer.has_unlisted_deletions(&topic, bucket.epoch)? {
+                self.storage_times.insert(id, writer.time().saturating_sub(age));
+            }
+            if !is_deleted || filter.is_copied(&event) {
                 ids.push(id);
             }
         }
         // Most of the peer's page is in the same page here, and a scan is faster than lookups.
-        let known_ids = writer.store().list_page(topic, listing, ExpiryFilter::default())?.ids;
+        let known_ids = writer.store().list_page(topic, listing, 0)?.ids;
         let known_ids: HashSet<EventId> = known_ids.into_iter().collect();
         for id in ids {
             if !known_ids.contains(&id) && writer.find_entry(&topic, id)?.is_none() {

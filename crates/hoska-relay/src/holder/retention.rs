@@ -11,11 +11,10 @@ use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
 use super::Holder;
 use super::offer::{Change, merge_change};
+use super::pull_work::ExpiryFilter;
 use crate::endpoint::Time;
 use crate::storage::Result;
-use crate::store::{
-    Bucket, Compaction, EventCursor, ExpiryFilter, FIRST_TOPIC, StoreTime, TopicCursor,
-};
+use crate::store::{Bucket, Compaction, EventCursor, FIRST_TOPIC, StoreTime, TopicCursor};
 
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_hours(1);
 /// The events and topics that one step visits. Commits wait for it.
@@ -39,6 +38,8 @@ pub(super) struct Retention {
     /// The copies that the last sweep has kept because homes had not confirmed them.
     unconfirmed_topics: Vec<Topic>,
     lacks_space: bool,
+    /// Since when a due sweep has waited for all relays to confirm the period.
+    paused_at: Option<Time>,
 }
 
 enum Phase {
@@ -73,6 +74,7 @@ impl Retention {
             next_sweep: now,
             unconfirmed_topics: Vec::new(),
             lacks_space: false,
+            paused_at: None,
         }
     }
 
@@ -85,39 +87,38 @@ impl Retention {
         self.phase = Phase::Idle;
     }
 
+    /// Discards the buckets that a sweep has selected by the period and placement of an earlier directory.
+    pub fn restart_deletion(&mut self) {
+        if matches!(self.phase, Phase::Deleting(_)) {
+            (self.phase, self.next_sweep) = (Phase::Idle, Time::ZERO);
+        }
+    }
+
     pub fn is_sweeping(&self) -> bool {
         !matches!(self.phase, Phase::Idle)
     }
 }
 
 impl Holder {
-    /// Returns what a pull from `peer` leaves out among the events with a tombstone.
-    ///
-    /// Homes delete at different times, and would copy expired events from each other forever. Below
-    /// its horizon a home therefore copies only what the other has stored for less than a quarter of
-    /// the period, which three homes cannot keep up in turns. Other relays copy nothing back, so of
-    /// theirs it leaves out only what has outlived the period.
-    ///
-    /// The horizon is that of this relay's own deletions. A new disk has made none, and copies everything.
+    /// Returns which of the events that this relay has deleted a pull from `peer` copies.
     pub(super) fn get_expiry_filter(&self, peer: &RelayId, topic: &Topic) -> Result<ExpiryFilter> {
         let Some(period) = self.topology.directory().retention_seconds else {
             return Ok(ExpiryFilter::default());
         };
-        let is_home = self.topology.is_home(peer, get_partition(topic));
         Ok(ExpiryFilter {
             horizon: self.writer.store().get_own_horizon(topic)?,
-            max_age: if is_home { period / 4 } else { period },
+            period,
+            is_peer_home: self.topology.is_home(peer, get_partition(topic)),
         })
     }
 
-    /// Returns false while the directory is only the configured or saved one, whose retention period
-    /// may have been extended. The holder gets a newer directory after the router, hence the comparison.
-    pub(super) fn is_retention_period_confirmed(&self) -> bool {
-        let directory = self.topology.directory();
-        let majority_version = *self.context.majority_directory_version.lock();
+    /// Returns true if all relays have the holder's directory. Any other may have a longer period.
+    fn is_retention_period_confirmed(&self, now: Time) -> bool {
+        let evidence = *self.context.unanimous_directory.lock();
         self.context.is_directory_confirmed()
-            && (directory.relays.len() == 1
-                || majority_version.is_some_and(|version| version <= directory.version))
+            && evidence.is_some_and(|(version, expires_at)| {
+                version == self.topology.directory().version && now < expires_at
+            })
     }
 
     /// Stages one step of the sweep, if one is running or due.
@@ -127,6 +128,16 @@ impl Holder {
         if matches!(phase, Phase::Idle) && now < self.retention.next_sweep {
             return Ok(());
         }
+        if matches!(phase, Phase::Idle | Phase::Deleting(_))
+            && !self.is_retention_period_confirmed(now)
+        {
+            self.retention.phase = phase;
+            let delay = now - *self.retention.paused_at.get_or_insert(now);
+            self.context.metrics.retention_delay_seconds.set(delay.as_secs() as i64);
+            return Ok(());
+        }
+        self.retention.paused_at = None;
+        self.context.metrics.retention_delay_seconds.set(0);
         // Freeing space begins with writes to the index. The sweep starts again once they fit.
         if !self.writer.has_index_space()? {
             if !std::mem::replace(&mut self.retention.lacks_space, true) {

@@ -125,6 +125,15 @@ impl Operator {
         self.build_network(self.credential.clone())
     }
 
+    /// Returns the argument of [`crate::admin::publish_directory`], which must not be stored. The only
+    /// relay of a directory needs proof that the request is the operator's, so it then has the operator key.
+    pub fn get_publishing_network(&self) -> Network {
+        match self.directory.relays.len() {
+            1 => self.build_network(Credential::issue(&self.key, self.key.clone())),
+            _ => self.get_network(),
+        }
+    }
+
     /// Returns the files of every relay, in the order of the directory.
     pub fn list_relays(&self) -> Vec<RelayFiles> {
         self.directory.relays.iter().map(|relay| RelayFiles::locate(&self.root, relay.id)).collect()
@@ -236,6 +245,13 @@ impl Operator {
             credential,
         }
     }
+}
+
+/// Returns the operator's current directory, if the relay of `directory_file` runs from `relays/NAME`.
+pub(crate) fn read_operator_directory(directory_file: &Path) -> Option<SignedDirectory> {
+    let directory_file = std::path::absolute(directory_file).ok()?;
+    let root = directory_file.ancestors().nth(3).filter(|root| Operator::exists(root))?;
+    files::read_json(&root.join(DIRECTORY_FILE)).ok()
 }
 
 /// Waits for an exclusive lock, which lasts until the result is dropped.

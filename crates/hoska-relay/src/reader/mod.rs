@@ -107,8 +107,8 @@ impl<'a> Reader<'a> {
                 let buckets = page.map(|(bucket, digest)| (bucket, digest.to_fingerprint()));
                 PullResponse::Buckets { buckets: buckets.collect(), next }
             }
-            PullRequest::Ids(listing, filter) => {
-                PullResponse::Ids(self.store.list_page(self.topic, listing, filter)?)
+            PullRequest::Ids(listing, horizon) => {
+                PullResponse::Ids(self.store.list_page(self.topic, listing, horizon)?)
             }
             PullRequest::ExpiredEpochs(first) => {
                 PullResponse::ExpiredEpochs(self.store.list_expired(&self.topic, first)?)

@@ -166,7 +166,26 @@ impl Router {
         self.is_completeness_stale = true;
     }
 
+    /// Tells the holder whether every other relay has this directory. A report shows that the
+    /// announcement is not from before a gap, as the buffered input of a paused process would be.
+    fn update_unanimous_directory(&self, now: Time) {
+        let directory = self.topology.directory();
+        let has_directory = |id: &RelayId| {
+            let report = self.completeness.sources.get(id).and_then(|source| source.report);
+            let link = self.peers.get(id).and_then(|connection| self.links.get(*connection));
+            let announcement = link.and_then(|link| link.announcement.as_ref());
+            self.is_heard(id, now)
+                && report.is_some_and(|report| report.scan.directory_version == directory.version)
+                && announcement.is_some_and(|(page, _)| page.is_page_of(self.topology.signed()))
+        };
+        let mut ids = directory.relays.iter().map(|relay| &relay.id);
+        let is_unanimous = ids.all(|id| *id == self.context.id || has_directory(id));
+        *self.context.unanimous_directory.lock() =
+            is_unanimous.then_some((directory.version, now + GAP_TIMEOUT));
+    }
+
     pub(super) fn update_completeness(&mut self, now: Time) {
+        self.update_unanimous_directory(now);
         let Completeness { homes, established, links_expected_until, .. } = self.completeness;
         // The partitions that lack the evidence of one relay, of two, and of one that is required.
         let [mut lack_one, mut lack_two, mut lack_required] = [PartitionSet::default(); 3];

@@ -102,12 +102,10 @@ impl Router {
         let links = self.peers.values().filter_map(|connection| self.links.get(*connection));
         let announcements = links.filter_map(|link| link.announcement.as_ref());
         let agreeing = announcements.filter(|(page, _)| page.is_page_of(self.topology.signed()));
-        let has_majority =
-            2 * (agreeing.clone().count() + 1) > self.topology.directory().relays.len();
-        if has_majority {
-            *self.context.majority_directory_version.lock() =
-                Some(self.topology.directory().version);
-        }
+        let agreeing_count = agreeing.clone().count();
+        // The files of a relay that is alone may date from before its network has grown.
+        let has_majority = 2 * (agreeing_count + 1) > self.topology.directory().relays.len()
+            && (agreeing_count > 0 || self.is_confirmed_by_operator);
         let confirmations = agreeing.map(|(_, confirmation)| *confirmation);
         let strongest = confirmations.chain(has_majority.then_some(Confirmation::Presumed)).max();
         if let Some(confirmation) = strongest.filter(|it| *it > self.context.get_confirmation()) {

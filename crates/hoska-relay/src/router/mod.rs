@@ -65,6 +65,8 @@ pub(crate) struct Router {
     peers: BTreeMap<RelayId, ConnectionKey>,
     /// The relays that have had a link since this one adopted its directory.
     informed_relays: BTreeSet<RelayId>,
+    /// See [`RouterInput::OperatorConfirmation`].
+    is_confirmed_by_operator: bool,
     writable_links: VecDeque<ConnectionKey>,
     /// Whether events wait for the window of [`Traffic::Live`].
     is_live_paced: bool,
@@ -112,6 +114,7 @@ impl Router {
             links: ConnectionTable::default(),
             peers: BTreeMap::new(),
             informed_relays: BTreeSet::new(),
+            is_confirmed_by_operator: false,
             writable_links: VecDeque::new(),
             is_live_paced: false,
             has_deferred_pushes: false,
@@ -195,12 +198,13 @@ impl Router {
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
             PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
-            PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in } => {
+            PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in, is_repair } => {
                 self.serve_publish(
                     PeerRequest { peer, request_id, topic },
                     class,
                     &envelopes,
                     has_stand_in,
+                    is_repair,
                 );
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {
@@ -289,6 +293,10 @@ impl Endpoint for Router {
             RouterInput::DeviceDirectory(page) => self.receive_device_directory(page, now),
             RouterInput::Directory(signed) => {
                 self.update_directory(self.topology.try_update(signed), now)
+            }
+            RouterInput::OperatorConfirmation => {
+                self.is_confirmed_by_operator = true;
+                self.confirm_directory();
             }
         }
         self.finish_step(now);

@@ -115,15 +115,21 @@ impl Router {
     /// Sends invitations to the holders that deliver them. Their receipts are ignored, and the
     /// holders of the group offer them what they miss.
     fn copy_to_inbox_holders(&mut self, request: &DevicePublish, now: Time) {
-        let DevicePublish { topic, partition, class, .. } = *request;
+        let DevicePublish { topic, partition, class, is_repair, .. } = *request;
         let route = &self.routes[usize::from(partition)];
         let peers = self.get_route(&topic).iter_peers();
         let peers: Vec<Peer> =
             peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
         if !peers.is_empty() {
             let (request_id, envelopes) = (self.allocate_request_id(), request.envelopes.clone());
-            let frame =
-                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in: false };
+            let frame = PeerFrame::Publish {
+                request_id,
+                topic,
+                class,
+                envelopes,
+                has_stand_in: false,
+                is_repair,
+            };
             self.send_to_all(peers, frame);
         }
     }
@@ -217,7 +223,7 @@ impl Router {
         publish: &mut PendingPublish,
         now: Time,
     ) {
-        let DevicePublish { topic, partition, class, .. } = publish.request;
+        let DevicePublish { topic, partition, class, is_repair, .. } = publish.request;
         let holders = self.routes[usize::from(partition)].holders();
         // A full holder lacks what stand-ins have saved for it, so members keep repairing it. Those
         // events must not be copied to each next stand-in.
@@ -270,7 +276,7 @@ impl Router {
                 if publish.request.is_invitation { get_archive_topic(partition) } else { topic };
             self.send_to_all(
                 peers,
-                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in },
+                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in, is_repair },
             );
         }
     }

@@ -130,6 +130,7 @@ impl Router {
         class: Class,
         envelopes: &EnvelopeBatch,
         has_stand_in: bool,
+        is_repair: bool,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
@@ -138,6 +139,7 @@ impl Router {
                         request,
                         envelopes,
                         has_stand_in,
+                        is_repair,
                     });
                 }
                 OVERLOADED

@@ -36,6 +36,7 @@ use crate::context::{Confirmation, Context};
 use crate::endpoint::Time;
 use crate::files::{self, FileError};
 use crate::holder::Holder;
+use crate::provision::read_operator_directory;
 use crate::storage::{DiskStorage, StorageError};
 use crate::store::Store;
 use crate::topology::Topology;
@@ -92,6 +93,11 @@ pub async fn serve(
     let topology = Arc::new(topology);
     if topology.directory().find_relay(&key.public_key()).is_none() {
         return Err(ServeError::NotInDirectory(key.public_key()));
+    }
+    if confirmation == Confirmation::Missing && topology.directory().relays.len() == 1 {
+        tracing::warn!(
+            "the directory lists only this relay, which admits no device until `hoska network publish`"
+        );
     }
     let socket_limit = budget_descriptors(&mut config.limits);
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
@@ -168,8 +174,10 @@ fn load_topology(config: &RelayConfig) -> Result<(Topology, Confirmation), FileE
             let newest = files::read_json(&get_newest_path(&config.directory_file)).ok();
             let topology =
                 newest.and_then(|it| topology.try_update_from_peer(it)).unwrap_or(topology);
-            let is_alone = topology.directory().relays.len() == 1;
-            (topology, if is_alone { Confirmation::Presumed } else { Confirmation::Missing })
+            let is_current = topology.directory().relays.len() == 1
+                && read_operator_directory(&config.directory_file).as_ref()
+                    == Some(topology.signed());
+            (topology, if is_current { Confirmation::Presumed } else { Confirmation::Missing })
         }
     })
 }

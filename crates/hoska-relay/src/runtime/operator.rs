@@ -67,14 +67,21 @@ impl Connector {
         };
         let response = match read_frame(&mut stream).await? {
             AdminRequest::Status => AdminResponse::Status(self.context.get_status()),
-            AdminRequest::Publish(directory) => self.adopt_directory(directory).await,
+            AdminRequest::Publish(directory) => {
+                let is_operator = credential.as_ref() == Some(topology.operator_key());
+                self.adopt_directory(directory, is_operator).await
+            }
             AdminRequest::Directory => AdminResponse::Directory(topology.signed().clone()),
         };
         write_frame(&mut stream, &response).await
     }
 
     /// Completes once the relay uses `directory`, which it may already have from another relay.
-    async fn adopt_directory(&self, directory: SignedDirectory) -> AdminResponse {
+    async fn adopt_directory(
+        &self,
+        directory: SignedDirectory,
+        is_operator: bool,
+    ) -> AdminResponse {
         let current = self.mailboxes.topology.borrow().clone();
         let mut version = current.directory().version;
         if directory != *current.signed() {
@@ -83,6 +90,9 @@ impl Connector {
                 None => return AdminResponse::DirectoryConflict { version },
             }
             self.submit_directory(directory);
+        }
+        if is_operator {
+            self.mailboxes.router.send(Command::Input(RouterInput::OperatorConfirmation));
         }
         while self.context.get_status().directory_version < version {
             sleep(STATUS_POLL_INTERVAL).await;

@@ -62,6 +62,10 @@ impl StoreWriter {
         self.change_entries(&topic, row.id.to_short(), |entries| {
             entries.retain(|entry| entry.id != row.id);
         })?;
+        let restored_key = schema::encode_restored_key(&topic, row.id);
+        if self.get_row(&restored_key)? {
+            self.replace_row(restored_key, None::<&bool>);
+        }
         self.staged_checkpoint.event_count = self.staged_checkpoint.event_count.saturating_sub(1);
         self.staged_checkpoint.release_record(row.location);
         row.parent.map_or(Ok(()), |parent| self.change_reply_count(&topic, parent, -1))

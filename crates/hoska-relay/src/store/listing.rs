@@ -4,7 +4,7 @@ use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, Epoch, EventId, Topic};
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, EventCursor, EventRow, Store, StoreTime};
+use super::{Bucket, EventCursor, Store, StoreTime, schema};
 use crate::storage::Result;
 
 /// The events in an inclusive range of buckets, without the first `skip` of the first bucket.
@@ -15,19 +15,22 @@ pub(crate) struct Listing {
     pub last: Bucket,
 }
 
-/// Selects the messages and chunks below `horizon` that have been stored for over `max_age`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ExpiryFilter {
-    pub horizon: Epoch,
-    pub max_age: StoreTime,
+/// A message or chunk that the requester may have deleted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct AgedId {
+    pub bucket: Bucket,
+    pub id: EventId,
+    pub age: StoreTime,
+    /// True if it was stored after its tombstone, and so is not just waiting for a sweep.
+    pub is_restored: bool,
 }
 
 /// One page of a [`Listing`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IdPage {
     pub ids: Vec<EventId>,
-    /// The events that the [`ExpiryFilter`] selects, which are not in `ids`.
-    pub old_ids: Vec<(Bucket, EventId)>,
+    /// The messages and chunks below the requester's horizon, which are not in `ids`.
+    pub old_ids: Vec<AgedId>,
     /// The listing of the rest.
     pub next: Option<Listing>,
 }
@@ -38,23 +41,23 @@ impl Store {
         &self,
         topic: Topic,
         Listing { first, skip, last }: Listing,
-        filter: ExpiryFilter,
+        horizon: Epoch,
     ) -> Result<IdPage> {
         let start = EventCursor { topic, bucket: first, position: skip };
         let bounds = [start, EventCursor::at_end(topic, last)];
         let rows = self.list_events(bounds, |count, _| count <= MAX_LISTED_IDS)?;
         let next = rows.get(MAX_LISTED_IDS).map(|(cursor, _)| cursor);
         let next = next.map(|cursor| Listing { first: cursor.bucket, skip: cursor.position, last });
-        let cutoff = self.get_time()?.saturating_sub(filter.max_age);
-        let is_recent = |(EventCursor { bucket, .. }, row): &&(EventCursor, EventRow)| {
-            bucket.class == Class::Control
-                || bucket.epoch >= filter.horizon
-                || row.stored_at >= cutoff
-        };
-        let (recent_rows, old_rows): (Vec<_>, Vec<_>) =
-            rows.iter().take(MAX_LISTED_IDS).partition(is_recent);
-        let ids = recent_rows.iter().map(|(_, row)| row.id).collect();
-        let old_ids = old_rows.iter().map(|(cursor, row)| (cursor.bucket, row.id)).collect();
+        let (time, mut ids, mut old_ids) = (self.get_time()?, Vec::new(), Vec::new());
+        for &(EventCursor { bucket, .. }, row) in rows.iter().take(MAX_LISTED_IDS) {
+            if bucket.class == Class::Control || bucket.epoch >= horizon {
+                ids.push(row.id);
+            } else {
+                let age = time.saturating_sub(row.stored_at);
+                let is_restored = self.get_row(&schema::encode_restored_key(&topic, row.id))?;
+                old_ids.push(AgedId { bucket, id: row.id, age, is_restored });
+            }
+        }
         Ok(IdPage { ids, old_ids, next })
     }
 }

@@ -23,7 +23,7 @@ use hoska_wire::placement::Partition;
 use hoska_wire::{Class, Digest, Epoch, EventId, KeyPrefix, ShortId, Topic};
 
 pub(crate) use deletion::Compaction;
-pub(crate) use listing::{ExpiryFilter, IdPage, Listing};
+pub(crate) use listing::{AgedId, IdPage, Listing};
 pub(crate) use schema::{
     Bucket, EventCursor, EventRow, FIRST_TOPIC, LAST_TOPIC, StoreTime, TopicCursor, to_topic_cursor,
 };

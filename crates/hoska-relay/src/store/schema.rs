@@ -9,6 +9,7 @@
 //! | `e`, topic, class, epoch, position | [`EventRow`] |
 //! | `i`, topic, short ID | the [`IdEntry`] of each event with that short ID |
 //! | `r`, topic, short ID | the number of stored replies to that message |
+//! | `n`, topic, short ID | true, for an event that was stored after its tombstone |
 //! | `h`, topic | [`Horizon`] |
 //! | `u`, offset | [`UnreadRange`] |
 //! | `x`, topic, epoch | a lower bound of the number of messages of an expired epoch |
@@ -195,6 +196,10 @@ pub(super) fn encode_id_key(topic: &Topic, id: ShortId) -> Vec<u8> {
 
 pub(super) fn encode_reply_count_key(topic: &Topic, id: ShortId) -> Vec<u8> {
     [b"r", &topic.0[..], &id.0].concat()
+}
+
+pub(super) fn encode_restored_key(topic: &Topic, id: EventId) -> Vec<u8> {
+    [b"n", &topic.0[..], &id.to_short().0].concat()
 }
 
 pub(super) fn encode_horizon_key(topic: &Topic) -> Vec<u8> {

@@ -2,10 +2,10 @@
 
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::query::MAX_LISTED_IDS;
-use hoska_wire::{Epoch, EventId, Fingerprint, ShortId, Topic};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Fingerprint, ShortId, Topic};
 
 use super::expiry_log::ExpiryEntry;
-use super::schema::{self, TombstoneSummary};
+use super::schema::{self, Bucket, EventCursor, EventRow, IdEntry, StoreTime, TombstoneSummary};
 use super::{Store, StoreWriter};
 use crate::storage::Result;
 
@@ -56,6 +56,58 @@ impl Store {
 impl StoreWriter {
     pub fn has_tombstone(&self, topic: &Topic, tombstone: Tombstone) -> Result<bool> {
         self.get_row(&schema::encode_tombstone_key(topic, tombstone))
+    }
+
+    /// Returns true if an earlier release has deleted events of `epoch`, which left no tombstones.
+    pub fn has_unlisted_deletions(&self, topic: &Topic, epoch: Epoch) -> Result<bool> {
+        let summary_key = schema::encode_summary_key(topic, Some(epoch));
+        if self.find_row::<TombstoneSummary>(&summary_key)?.is_some() {
+            return self.has_tombstone(topic, Tombstone::for_unlisted_events(epoch));
+        }
+        Ok(self.find_row::<u32>(&schema::encode_expired_key(topic, epoch))?.is_some())
+    }
+
+    /// Sets [`super::AgedId::is_restored`] if the event `id` has a tombstone, and returns whether it has.
+    pub(super) fn mark_if_restored(
+        &mut self,
+        topic: &Topic,
+        bucket: Bucket,
+        id: EventId,
+    ) -> Result<bool> {
+        let is_restored = self.has_tombstone(topic, bucket.build_tombstone(id))?;
+        if is_restored {
+            self.put_row(schema::encode_restored_key(topic, id), &true);
+        }
+        Ok(is_restored)
+    }
+
+    /// Starts the retention period of a stored message or chunk again. Members repeat repairs for as
+    /// long as a holder is full, so those renew only what has expired at another home.
+    pub fn renew_event(&mut self, envelope: &Envelope, is_repair: bool) -> Result<()> {
+        let (topic, id, bucket) =
+            (envelope.topic(), envelope.id(), Bucket::from_envelope(envelope));
+        if bucket.class != Class::Control
+            && (self.mark_if_restored(&topic, bucket, id)? || !is_repair)
+        {
+            self.set_storage_time(topic, id, self.time())?;
+        }
+        Ok(())
+    }
+
+    /// Sets the time from which the age of the event `id` counts.
+    pub fn set_storage_time(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        stored_at: StoreTime,
+    ) -> Result<()> {
+        if let Some(IdEntry { bucket, position, .. }) = self.find_entry(&topic, id)?
+            && let cursor = (EventCursor { topic, bucket, position })
+            && let Some(row) = self.find_event(cursor)?.filter(|row| row.stored_at != stored_at)
+        {
+            self.put_row(schema::encode_event_key(cursor), &EventRow { stored_at, ..row });
+        }
+        Ok(())
     }
 
     /// Call it before a sweep counts `epoch`. A count without a summary is from an earlier release,

@@ -195,6 +195,7 @@ impl StoreWriter {
             position
         } else {
             self.staged_checkpoint.event_count += 1;
+            self.mark_if_restored(&topic, bucket, id)?;
             if let Some(parent) = parent {
                 self.change_reply_count(&topic, parent, 1)?;
             }

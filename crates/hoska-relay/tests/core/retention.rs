@@ -1,6 +1,7 @@
 //! Relays that delete messages after the directory's retention period.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use hoska_relay::Limits;
@@ -110,14 +111,125 @@ fn relay_that_was_down_during_an_extension_deletes_nothing_at_its_start() {
     assert_eq!(cluster.get_status(2).event_count, event_count - 102);
 }
 
-/// An expected failure of the README's known issues.
 #[test]
-#[should_panic(expected = "the relay has deleted by the outdated period")]
 fn relay_that_is_partitioned_during_an_extension_deletes_nothing() {
     let (mut cluster, event_count) = extend_retention_without_relay(partition_last_relay);
     advance_days(&mut cluster, 1);
     let remaining_count = cluster.get_status(2).event_count;
     assert_eq!(remaining_count, event_count, "the relay has deleted by the outdated period");
+}
+
+#[test]
+fn majority_that_was_down_during_an_extension_deletes_nothing() {
+    let (mut cluster, event_count) = extend_retention_without_relay(|cluster| {
+        (1..3).for_each(|relay| cluster.kill_relay(relay))
+    });
+    cluster.kill_relay(0);
+    (1..3).for_each(|relay| cluster.restart_relay(relay));
+    advance_days(&mut cluster, 1);
+    assert_eq!(cluster.get_status(2).event_count, event_count);
+    cluster.restart_relay(0);
+    advance_days(&mut cluster, 1);
+    assert_eq!(cluster.get_status(2).event_count, event_count);
+}
+
+#[test]
+fn relay_that_was_paused_during_an_extension_deletes_nothing() {
+    let (mut cluster, event_count) = extend_retention_without_relay(|cluster| {
+        // Its sockets buffer some heartbeats, and not the directory.
+        cluster.nodes[2].is_paused = true;
+        cluster.run_seconds(1);
+        cluster.blocked_links.extend([(0, 2), (1, 2)]);
+    });
+    (0..3).for_each(|relay| cluster.nodes[relay].is_paused = relay < 2);
+    advance_days(&mut cluster, 1);
+    assert_eq!(cluster.get_status(2).event_count, event_count);
+}
+
+#[test]
+fn retention_continues_after_the_removal_of_a_lost_relay() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    save_epoch(&mut cluster, &mut group);
+    cluster.kill_relay(2);
+    advance_days(&mut cluster, 31);
+    assert!(cluster.get_status(0).event_count > 100);
+    cluster.publish_directory(0, |directory| directory.relays.truncate(2));
+    cluster.run_seconds(3);
+    check_stored(&mut cluster, &[0, 1], &group, &[]);
+}
+
+#[test]
+fn homes_that_were_away_copy_an_expired_file_that_was_uploaded_again() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let chunks = save_epoch(&mut cluster, &mut group).split_off(101);
+    advance_days(&mut cluster, 31);
+    cluster.kill_relay(2);
+    cluster.save_events(0, &chunks);
+    advance_days(&mut cluster, 20);
+    cluster.restart_relay(2);
+    cluster.run_seconds(3);
+    advance_days(&mut cluster, 9);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &chunks);
+    advance_days(&mut cluster, 2);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+#[test]
+fn repeated_publish_is_kept_for_the_period_unless_it_is_a_repair() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let events = save_epoch(&mut cluster, &mut group);
+    advance_days(&mut cluster, 29);
+    cluster.save_events(0, &events[..1]);
+    let device = cluster.connect_device(0);
+    cluster.devices[device].is_repairing = true;
+    let request = cluster.devices[device].send_publish(&events[1..2]);
+    assert!(cluster.wait_for_outcome(device, request).is_saved());
+    advance_days(&mut cluster, 29);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &events[..1]);
+    advance_days(&mut cluster, 2);
+    check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
+}
+
+/// Leaves the index as an earlier release has written it.
+fn remove_tombstones(storage: &MemoryStorage) {
+    let mut rows = Vec::new();
+    let mut collect_key = |key: &[u8], _: &[u8]| {
+        rows.push((key.to_vec(), None));
+        ControlFlow::Continue(())
+    };
+    storage.scan_index(b"y", b"{", &mut collect_key).unwrap();
+    assert!(!rows.is_empty());
+    storage.write_index(rows).unwrap();
+}
+
+#[test]
+fn epoch_that_some_homes_have_deleted_before_an_upgrade_expires_with_the_last_copy() {
+    let mut cluster = Cluster::start(3);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let late = [group.create_event(Class::Urgent, 300)];
+    let events = save_epoch(&mut cluster, &mut group);
+    cluster.kill_relay(2);
+    advance_days(&mut cluster, 2);
+    cluster.restart_relay(2);
+    advance_days(&mut cluster, 29);
+    cluster.kill_relay(0);
+    cluster.save_events(1, &late);
+    (1..3).for_each(|relay| cluster.kill_relay(relay));
+    (0..2).for_each(|relay| remove_tombstones(&cluster.nodes[relay].storage));
+    (0..3).for_each(|relay| cluster.restart_relay(relay));
+    cluster.run_seconds(3);
+    advance_days(&mut cluster, 20);
+    for relay in 0..3 {
+        let stored_ids = cluster.read_stored_ids(relay, group.topic);
+        assert!(stored_ids.contains(&late[0].id()) && !stored_ids.contains(&events[0].id()));
+    }
 }
 
 #[test]
@@ -454,8 +566,9 @@ fn compaction_keeps_an_unreadable_record_until_it_is_readable_or_replaced() {
         let storage = cluster.nodes[0].storage.clone();
         storage.fail_reads_at(20);
         if is_transient {
-            (1..3).for_each(|index| cluster.kill_relay(index));
+            (1..3).for_each(|index| cluster.nodes[index].storage.fail_reads_at(20));
             advance_days(&mut cluster, 44);
+            assert_eq!(cluster.get_status(0).event_count, group.control_events.len() as u64);
             assert_eq!(storage.get_log_start(), 0);
             storage.fail_reads_at(u64::MAX);
         }

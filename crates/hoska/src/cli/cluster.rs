@@ -141,15 +141,7 @@ impl StatusCommand {
                 "The relays have directory version {version}, which is newer than the file's."
             ));
         }
-        if reports
-            .iter()
-            .flat_map(|report| &report.status)
-            .any(|status| status.directory_version < version)
-        {
-            output.print_note(format!(
-                "Some relays lack directory version {version}. Run `hoska network publish`."
-            ));
-        }
+        note_other_directories(&network, &reports, output)?;
         let is_ready = |report: &&RelayReport| report.status.as_ref().is_some_and(|it| it.is_ready);
         let ready_count = reports.iter().filter(is_ready).count();
         if ready_count < reports.len() {
@@ -158,6 +150,39 @@ impl StatusCommand {
         }
         Ok(())
     }
+}
+
+/// Names the remedy for the relays of `reports` whose directory is older than that of `network`.
+fn note_other_directories(
+    network: &Network,
+    reports: &[RelayReport],
+    output: Output,
+) -> Result<(), Error> {
+    let newest = network.verify_directory().map_err(Error::invalid_argument)?;
+    let version = newest.version;
+    let outdated = reports.iter().filter(|report| {
+        report.status.as_ref().is_some_and(|status| status.directory_version < version)
+    });
+    let requests = outdated.clone().map(|report| admin::get_directory(network, &report.entry));
+    let mut needs_publish = false;
+    for (report, signed) in outdated.zip(build_runtime()?.block_on(join_all(requests))) {
+        let directory =
+            signed.as_ref().ok().and_then(|signed| signed.verify(&network.operator_key).ok());
+        if directory.is_none_or(|directory| newest.may_descend_from(directory)) {
+            needs_publish = true;
+        } else {
+            output.print_note(format!(
+                "The relay at {} has changes that directory version {version} lacks, so one of the two is from an outdated copy of the operator's files. See the runbook.",
+                report.entry.address
+            ));
+        }
+    }
+    if needs_publish {
+        output.print_note(format!(
+            "Some relays lack directory version {version}. Run `hoska network publish`."
+        ));
+    }
+    Ok(())
 }
 
 /// Replaces the directory of `network` with the newest that a relay of `reports` uses, since that

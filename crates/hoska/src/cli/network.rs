@@ -94,6 +94,9 @@ impl NetworkCommand {
                 let operator = Operator::create(&root.path, &relays)?;
                 if relays.len() < SAVED_RECEIPT_COUNT {
                     output.print_note("Warning: one relay delivers messages but can never report them saved. Add a second.");
+                    output.print_note(
+                        "On another machine, it admits devices only after `hoska network publish`.",
+                    );
                 }
                 print_new_relays(&operator, &operator.list_relays(), output)
             }
@@ -204,7 +207,8 @@ fn find_credential(
 
 /// Fails unless every relay confirms the version, because any other may still admit a revoked device.
 fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
-    let reports = request_from_relays(&operator.get_network(), admin::publish_directory)?;
+    let reports =
+        request_from_relays(&operator.get_publishing_network(), admin::publish_directory)?;
     print_reports(&reports, output)?;
     let version = operator.directory().version;
     let statuses = reports.iter().filter_map(|report| report.status.as_ref());
