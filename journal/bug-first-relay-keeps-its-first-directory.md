@@ -1,6 +1,6 @@
 # The first relay of a grown network returned to its first directory
 
-Two new finds, ranks 1 and 2. Status: fixed, with the limit below.
+Two new finds, ranks 1 and 2. Status: fixed.
 
 Found by independent testers (models) of the relays and of the operator's tools. A network began with one relay and grew. On an empty disk that relay was ready at once, with no event,
 and admitted revoked credentials. If an earlier release had added the others, it stayed so for good.
@@ -23,8 +23,10 @@ alone is no longer caught up once its directory has others.
 
 **Cost.** A relay writes a file beside its configuration. The peer frame has three states instead of two.
 
-**Limit.** A relay on an empty disk whose files list only itself has the same bytes as at the first start of its network, so it admits devices until another relay dials it, which takes up to 5 s.
-The runbook now names the current `directory.json` for a destroyed machine.
+**A machine that is installed again.** A relay on an empty disk whose files list only itself has the same bytes as at the first start of its network, so only the operator can tell the two apart.
+It now admits no device until `hoska network publish`, which authenticates with the operator key for such a directory. A credential would not do, because it may be the revoked one.
+A relay that runs inside the operator's directory, as those of `cluster up` do, compares with the operator's `directory.json` instead. The cost is one more command when a single relay is first installed.
 
-**Tests.** `first_relay_of_a_grown_network_admits_no_device_on_an_empty_disk`, `presumed_first_directory_yields_to_that_of_an_upgraded_network`, and the scripts
+**Tests.** `only_relay_of_a_copied_directory_admits_no_device_until_the_operator_publishes`, `operator/reinstalled_first_relay_admits_a_revoked_credential`,
+`first_relay_of_a_grown_network_admits_no_device_on_an_empty_disk`, `presumed_first_directory_yields_to_that_of_an_upgraded_network`, and the scripts
 `operator/upgraded_relay_keeps_its_first_directory` and `operator/first_relay_confirms_its_single_relay_directory`.
