@@ -1,6 +1,6 @@
 # Photos and videos keep their position
 
-Rows N84 and K18, rank 1. Status: fixed for the containers; a position inside compressed video or a document stays.
+Rows N84 and K18, rank 1. Status: fixed for the containers, and for documents and video streams whose metadata has a signature.
 
 Found by an independent tester (a model) of the command line and the API, and the record of known limits. A TIFF file
 that `tiffset` had edited, a QuickTime file that starts with `free`, GPS records after PCM sound, and every MPEG
@@ -22,4 +22,8 @@ stacks. Data between the samples of a fragmented MP4 is not examined.
 
 **Tests.** Seven tests in `tests/photos/main.rs`; `repro/clients/edited_tiff_*`, `quicktime_video_*` and
 `dashcam_position_*`.
-The expected failure `clients/document_keeps_its_position` shows a photo inside a document.
+
+**Documents.** Any other file is searched for the signatures of embedded metadata. A ZIP file compresses its entries but not their names, so it passes only if each name is
+of a kind without media. Other compressed archives are refused, and so is H.264 with MDPM records. So a DOCX with a logo needs `--keep-metadata` too. Refusing every PDF would cover
+its encrypted streams, and was rejected because users would then pass that option by habit. Tests: `document_or_archive_that_may_have_a_photo_is_refused`,
+`video_with_camcorder_data_in_its_stream_is_refused` and `repro/clients/document_keeps_its_position`.

@@ -5,6 +5,7 @@
 
 mod boxes;
 mod chunks;
+mod embedded;
 mod gif;
 mod heif;
 mod jpeg;
@@ -43,22 +44,25 @@ const MAX_PARSED_HEADER_COUNT: usize = 64;
 
 impl NewFile {
     /// Removes the metadata of a JPEG, PNG, GIF, WebP, HEIF, AVIF, TIFF, DNG, MP4 or QuickTime file.
-    /// Other photo and video formats that can have a location are an error. Any other file is
-    /// returned unchanged.
+    /// Other photo and video formats that can have a location are an error, and so are documents and
+    /// archives that may contain a photo or video. Any other file is returned unchanged.
     pub fn strip_metadata(self) -> Result<Self, Error> {
-        let Some((format, strip)) = detect_format(&self.bytes) else { return Ok(self) };
-        let bytes = strip.and_then(|strip| strip(&self.bytes)).ok_or_else(|| {
-            let cause = match strip {
-                Some(_) => format!("is a damaged or unusual {format} file"),
-                None => format!("has the format {format}"),
-            };
+        let build_error = |cause: &str| {
             let reason = format!(
                 "{} {cause}, so its location and other metadata cannot be removed; it can be sent \
                  only with its metadata",
                 self.name
             );
             Error::from_argument("file", reason)
-        })?;
+        };
+        let Some((format, strip)) = detect_format(&self.bytes) else {
+            let error = embedded::describe_embedded_media(&self.bytes).map(build_error);
+            return error.map_or(Ok(self), Err);
+        };
+        let strip = strip.ok_or_else(|| build_error(&format!("has the format {format}")))?;
+        let bytes = strip(&self.bytes)
+            .filter(|bytes| !embedded::has_camcorder_data(bytes))
+            .ok_or_else(|| build_error(&format!("is a damaged or unusual {format} file")))?;
         Ok(Self { bytes: bytes.into(), ..self })
     }
 }

@@ -76,6 +76,41 @@ fn video_loses_the_names_of_its_handler_and_compressor() {
     }
 }
 
+/// Returns a ZIP file whose entries have no readable content.
+fn build_archive(names: &[&str]) -> Vec<u8> {
+    let build_record = |name: &&str| {
+        [b"PK\x01\x02", &[0; 24][..], &[name.len() as u8], &[0; 17], name.as_bytes()].concat()
+    };
+    b"PK\x03\x04".iter().copied().chain(names.iter().flat_map(build_record)).collect()
+}
+
+#[test]
+fn document_or_archive_that_may_have_a_photo_is_refused() {
+    let names = ["photo.jpg", "photo.heic", "photo.webp", "video.mp4", "video.mov"];
+    let documents = names.map(|name| [b"%PDF-1.7\nstream\n", &read_fixture(name)[..]].concat());
+    let archives = ["word/media/image1.jpeg", "IMG_1.HEIC", "reports.zip", "IMG_2"]
+        .map(|name| build_archive(&["word/document.xml", name]));
+    let others = [&b"\x1f\x8b\x08"[..], b"BZh51AY&SY", b"PK\x03\x04", b"image/jpeg;base64,/9j/4Q"];
+    for (index, file) in
+        documents.into_iter().chain(archives).chain(others.map(Vec::from)).enumerate()
+    {
+        let error = strip_metadata(&file).map(|_| index).unwrap_err().to_string();
+        assert!(error.ends_with("it can be sent only with its metadata"), "{error}");
+    }
+    let workbook =
+        build_archive(&["_rels/.rels", "xl/", "xl/workbook.xml", "docProps/thumbnail.jpeg"]);
+    assert_eq!(strip_metadata(&workbook).unwrap(), workbook);
+}
+
+#[test]
+fn video_with_camcorder_data_in_its_stream_is_refused() {
+    let mut file = read_fixture("video.mov");
+    let start = file.windows(4).position(|window| window == b"mdat").unwrap() + 4;
+    let uuid = 0x17ee_8c60_f84d_11d9_8cd6_0800_200c_9a66_u128.to_be_bytes();
+    file[start..start + 20].copy_from_slice(&[&uuid[..], b"MDPM"].concat());
+    assert!(strip_metadata(&file).is_err());
+}
+
 #[test]
 fn other_files_are_unchanged() {
     for bytes in
