@@ -16,7 +16,7 @@ def check_import(environment: Environment, is_control: bool) -> str | None:
     truncated_path = environment.allocate_path("truncated")
     truncated_path.write_bytes(b"".join(lines[:-3]))
     result = reader.run("import", truncated_path, check=False)
-    reader.run("import", fixtures / "export.ndjson")
+    reader.run("import", "--allow-unverified", fixtures / "export.ndjson")
     return None if result.returncode else f"expected: an error; got: {result.stderr.strip()!r}"
 
 

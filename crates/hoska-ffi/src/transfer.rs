@@ -44,13 +44,20 @@ impl Import {
     }
 
     /// Returns once every valid event is durable. Fails with `InvalidArgument` if the file is
-    /// empty, truncated, damaged or not an export.
-    async fn finish(&self) -> Result<ImportCounts, HoskaError> {
+    /// empty, truncated, damaged or not an export, and unless `allow_unverified` is true, if it is
+    /// from version 0.1.0 and so has no checksums.
+    #[uniffi::method(default(allow_unverified = false))]
+    async fn finish(&self, allow_unverified: bool) -> Result<ImportCounts, HoskaError> {
         let importer = self.0.lock().await.take().ok_or_else(describe_finished_import)?;
         let report = importer.finish().await?;
         match report.defect {
             Some(defect) => Err(HoskaError::InvalidArgument(defect.message)),
-            None => Ok(report.counts),
+            None if report.is_verified || allow_unverified => Ok(report.counts),
+            None => Err(HoskaError::InvalidArgument(
+                "The file has no checksums, so missing lines cannot be detected. Its events were \
+                 imported. Pass allow_unverified to accept it."
+                    .to_owned(),
+            )),
         }
     }
 }

@@ -43,6 +43,9 @@ pub struct ImportCommand {
     data_directory: DataDirectory,
     /// The NDJSON file, or `-` for standard input
     file: PathBuf,
+    /// Exit with 0 for an export of version 0.1.0, whose completeness cannot be verified
+    #[arg(long)]
+    allow_unverified: bool,
 }
 
 #[derive(Args)]
@@ -117,7 +120,15 @@ impl ImportCommand {
             return Err(Error::invalid_argument(defect.message).add_context(self.file.display()));
         }
         if !report.is_verified {
-            output.print_note("The file has no checksums, so missing lines cannot be detected.");
+            let cause = "The file has no checksums, so missing lines cannot be detected.";
+            if !self.allow_unverified {
+                let message = format!(
+                    "{cause} Its events were imported. Export it again with this release, or \
+                     accept it with --allow-unverified."
+                );
+                return Err(Error::invalid_argument(message).add_context(self.file.display()));
+            }
+            output.print_note(cause);
         }
         Ok(())
     }

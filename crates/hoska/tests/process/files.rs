@@ -129,6 +129,17 @@ fn import_of_a_truncated_file_fails_and_keeps_its_intact_events() {
 }
 
 #[test]
+fn import_without_checksums_keeps_its_events_and_succeeds_only_on_request() {
+    let root = tempfile::tempdir().unwrap();
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1");
+    let (store, export) = (root.path().join("reader"), fixtures.join("export.ndjson"));
+    copy_directory(&fixtures.join("reader"), &store);
+    run_command(&store, &["import", format_path(&export)]).expect_failure(2, "no checksums");
+    let report = run_json(&store, &["import", "--allow-unverified", format_path(&export)]);
+    assert_eq!(report["duplicate"], fs::read_to_string(export).unwrap().lines().count());
+}
+
+#[test]
 fn carrier_outside_the_group_counts_its_imports_until_two_relays_have_them() {
     let mut fixture = Fixture::start(3);
     let [alice, mut bob, mut carrier] =
