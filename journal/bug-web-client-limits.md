@@ -1,6 +1,6 @@
 # Roster labels, reloads and many tabs
 
-Row K47, a wrong answer and a hang. Status: the hang is fixed.
+Row K47, a wrong answer and a hang. Status: fixed.
 
 Found in [the client trial](client-trial.md).
 
@@ -8,8 +8,8 @@ Found in [the client trial](client-trial.md).
 and otherwise polls the feed. Sharing one stream would have made every tab depend on one that the browser may discard.
 The test is "only two tabs keep a connection, and the others get the feed".
 
-**Left**, with the expected failures `clients/roster_label_in_a_code_page_is_garbled` and `web/reload_loses_the_roster_of_a_form`:
+**Roster labels** in Windows-1252 showed U+FFFD. The file does not name its code page, so a fallback would show wrong letters for every other one. Such a label now
+names the cause. Contacts and their signed names are not affected. Test: `repro/clients/roster_label_in_a_code_page_is_garbled`.
 
-- Windows-1252 roster labels show U+FFFD, because `parse_roster` decodes UTF-8. Contacts and their signed names are not
-  affected. The file does not name its code page, so a fallback would show wrong letters for every other one.
-- A reload loses a form's ticks, its roster file and a reduced photo's original. The browser asks before it reloads a form that has input.
+**A reload** lost a form's rosters and ticked people. They are now in the tab's session storage until the form closes. A readmission and the admin role must be ticked again.
+A reduced photo's original is not stored, because it has the position. Test: `repro/web/reload_loses_the_roster_of_a_form`.

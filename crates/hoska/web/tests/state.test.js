@@ -8,11 +8,12 @@ import { mergeFields } from "../public/js/state/composition.js";
 import { buildConversations } from "../public/js/state/conversations.js";
 import { WINDOW_RADIUS, mergeHistories, readWindow } from "../public/js/state/history.js";
 import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
+import { Thread } from "../public/js/state/thread.js";
 import { coalesceRuns, mapConcurrently } from "../public/js/tasks.js";
 
 /** @import {Message} from "../public/js/model.js" */
 /** @import {Group} from "../public/js/state/conversations.js" */
-/** @import {Health} from "../public/js/state/store.js" */
+/** @import {Health, Store} from "../public/js/state/store.js" */
 
 /** @param {number} position Both the message's position in the display order and its time. */
 function buildMessage(position) {
@@ -198,4 +199,34 @@ test("a dropped peer has not left its direct conversation", () => {
     return buildConversations([group], "own")[0].isAbandoned;
   };
   assert.deepEqual([0, 1].map(isAbandoned), [true, false]);
+});
+
+test("dismissed messages stop counting although the group's counts have not changed", async () => {
+  let messages = [0, 1].map((index) => ({ ...buildMessage(index), is_unread: index === 0 }));
+  const [conversation] = buildConversations(
+    [/** @type {Group} */ ({ group_id: "group", members: [{}], unread_count: 0, urgent_count: 0 })],
+    "own",
+  );
+  /** @type {unknown} */
+  const store = {
+    api: {
+      listMessages: async () => ({ messages: [...messages].reverse() }),
+      listUnsavedOperations: async () => [],
+      markRead: async () => (messages = messages.map((it) => ({ ...it, is_unread: false }))),
+    },
+    feedListeners: new Set(),
+    changeListeners: new Set(),
+    findConversation: () => conversation,
+    reload: async () => /** @type {Store} */ (store).changeListeners.forEach((notify) => notify()),
+  };
+  /** @type {(value: unknown) => void} */
+  let resolveRefresh = () => {};
+  const waitForRefresh = () => new Promise((resolve) => (resolveRefresh = resolve));
+  const thread = new Thread(/** @type {Store} */ (store), conversation, { message: null }, (it) =>
+    resolveRefresh(it),
+  );
+  await waitForRefresh();
+  assert.equal(thread.markSeen(1, 2).aboveCount, 1);
+  await Promise.all([waitForRefresh(), thread.dismissUnreadAbove(1)]);
+  assert.equal(thread.markSeen(1, 2).aboveCount, 0);
 });

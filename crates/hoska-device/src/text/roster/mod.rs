@@ -26,6 +26,7 @@ const MAX_LABEL_LENGTH: usize = 60;
 /// Longer than the words of a title, and shorter than the lines of a wrapped contact.
 const MIN_WRAPPED_LINE_LENGTH: usize = 40;
 
+const ENCODING_NOTE: &str = " [save the file as CSV UTF-8 to see all letters]";
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The first bytes of XLSX, ODS and Numbers files, and of XLS files.
 const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
@@ -47,8 +48,15 @@ pub fn parse_roster(bytes: &[u8]) -> Result<ContactList, Error> {
             return Err("it is a workbook; save the sheet as CSV".to_owned());
         }
         // Contacts are ASCII, so replacement characters in other columns do no harm.
-        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-        extract_contacts(&read_rows(&text, detect_separator(&text))?)
+        let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
+        let mut list = extract_contacts(&read_rows(&text, detect_separator(&text))?)?;
+        // The file does not name its code page, so any guess could show other letters.
+        let labels = list.contacts.iter_mut().flat_map(|listed| &mut listed.label);
+        labels
+            .chain(list.skipped_rows.iter_mut().map(|row| &mut row.text))
+            .filter(|text| has_errors && text.contains(char::REPLACEMENT_CHARACTER))
+            .for_each(|text| text.push_str(ENCODING_NOTE));
+        Ok(list)
     };
     parse().map_err(|reason| Error::from_argument("roster", reason))
 }

@@ -183,7 +183,8 @@ async function openResetDialog(store) {
   };
   const text =
     "This shuts out every device except this one and those that you tick, whatever a thief " +
-    "has done. Tick only devices that are in your hands, and compare their IDs.";
+    "has done. Tick only devices that are in your hands, and compare their IDs. A snapshot or " +
+    "disk image of this device is kept too. If one is lost, reset on a newly recovered device.";
   openFormDialog(
     { title: "Reset devices", submitLabel: "Reset", isDestructive: true, submit },
     createElement("p", {}, text),

@@ -12,7 +12,7 @@ import {
   createIconButton,
   createLines,
 } from "../views/widgets.js";
-import { dispatchInput } from "./dialog.js";
+import { dispatchInput, openStoredValue } from "./dialog.js";
 import { createScanButton } from "./scanner.js";
 
 /** @import {ContactList, Member, Person} from "../model.js" */
@@ -21,6 +21,7 @@ import { createScanButton } from "./scanner.js";
 /** @typedef {Pick<ContactList, "people" | "skipped_rows"> & {error: string}} ParseResult */
 /** @typedef {ParseResult & {name: string, isReplacement: boolean}} Roster */
 /** @typedef {Person & {key: string}} PersonRow */
+/** @typedef {{rosters: Roster[], tickedIds: string[]}} Selection */
 
 const CONTACT_PREFIX = "hoska-contact-";
 /** In the order of the preview, which starts with what needs a decision. */
@@ -55,6 +56,8 @@ export class ContactPicker {
   #rosters = [];
   /** @type {Set<string>} */
   #readmittedIds = new Set();
+  /** @type {(selection: Selection) => void} */
+  #storeSelection = () => {};
   #queue = new TaskQueue();
   #requestParse = coalesceRuns(() => this.#queue.run(() => this.#parseInput()), 100);
   #pasteError = createElement("div", { className: "error", role: "status" });
@@ -97,6 +100,25 @@ export class ContactPicker {
       this.#previewList,
     );
     this.#render();
+  }
+
+  /**
+   * Keeps the rosters and ticked users across a reload. A readmission must be confirmed again.
+   * @param {HTMLDialogElement} dialog
+   */
+  persistSelection(dialog) {
+    /** @type {ReturnType<typeof openStoredValue<Selection>>} */
+    const { storedValue, storeValue } = openStoredValue(dialog, `selection ${this.#groupId ?? ""}`);
+    this.#storeSelection = storeValue;
+    const { rosters = [], tickedIds = [] } = storedValue ?? {};
+    if (rosters.length + tickedIds.length === 0) return;
+    this.#rosters = rosters;
+    for (const { user, checkbox } of this.#choices) {
+      checkbox.checked = tickedIds.includes(user.user_id);
+    }
+    dispatchInput(this.element);
+    this.#render();
+    this.#requestParse();
   }
 
   /**
@@ -201,6 +223,9 @@ export class ContactPicker {
   }
 
   #render() {
+    const ticked = this.#choices.filter(({ checkbox }) => checkbox.checked);
+    const tickedIds = ticked.map(({ user }) => user.user_id);
+    this.#storeSelection({ rosters: this.#rosters, tickedIds });
     setChildren(this.#pasteError, this.#pasted.error && createText("", this.#pasted.error));
     setChildren(this.#rosterList, ...this.#rosters.map((roster) => this.#renderRoster(roster)));
     const order = Object.keys(STATUS_LABELS);

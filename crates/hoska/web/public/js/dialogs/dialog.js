@@ -135,7 +135,7 @@ export function openFormDialog({ title, submitLabel, isDestructive, submit }, ..
 function persistNamedFields(dialog) {
   for (const element of dialog.querySelectorAll("input[name]:not([type]), textarea[name]")) {
     const field = /** @type {HTMLInputElement} */ (element);
-    const key = JSON.stringify([location.hash, dialog.ariaLabel, field.name]);
+    const key = getStorageKey(dialog, field.name);
     const storedValue = sessionStorage.getItem(key);
     if (storedValue) {
       field.value = storedValue;
@@ -144,6 +144,35 @@ function persistNamedFields(dialog) {
     field.addEventListener("input", () => sessionStorage.setItem(key, field.value));
     dialog.addEventListener("close", () => sessionStorage.removeItem(key));
   }
+}
+
+/**
+ * Like {@link persistNamedFields}, for a value that is in no text field.
+ * @template T
+ * @param {HTMLDialogElement} dialog
+ * @param {string} name
+ * @returns {{storedValue: T | null, storeValue: (value: T) => void}}
+ */
+export function openStoredValue(dialog, name) {
+  const key = getStorageKey(dialog, name);
+  dialog.addEventListener("close", () => sessionStorage.removeItem(key));
+  const storeValue = (/** @type {T} */ value) => {
+    try {
+      if (dialog.open) sessionStorage.setItem(key, JSON.stringify(value));
+    } catch {
+      // The value exceeds the quota, and an outdated one must not return.
+      sessionStorage.removeItem(key);
+    }
+  };
+  return { storedValue: JSON.parse(sessionStorage.getItem(key) ?? "null"), storeValue };
+}
+
+/**
+ * @param {HTMLDialogElement} dialog
+ * @param {string} name
+ */
+function getStorageKey(dialog, name) {
+  return JSON.stringify([location.hash, dialog.ariaLabel, name]);
 }
 
 /**

@@ -128,12 +128,13 @@ function openAdditionDialog(store, groupId) {
       throw new Error("Choose at least one person who is not a member yet");
     await store.api.addMembers(groupId, contacts, adminCheckbox.checked ? "admin" : "member");
   };
-  openFormDialog(
+  const dialog = openFormDialog(
     { title: "Add members", submitLabel: "Add", submit },
     createGroupLabel(store, groupId),
     picker.element,
     createCheckboxRow("Make them admins", "Admins add and remove members.", adminCheckbox),
   );
+  picker.persistSelection(dialog);
 }
 
 /**

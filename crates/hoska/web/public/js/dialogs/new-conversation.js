@@ -23,7 +23,8 @@ export function openNewConversationDialog(store) {
     return createAndOpen(store, { name: DIRECT_NAME, contacts, direct: true });
   };
   const options = { title: "New conversation", submitLabel: "Create", submit };
-  openFormDialog(options, createField("Group name", nameInput), picker.element);
+  const dialog = openFormDialog(options, createField("Group name", nameInput), picker.element);
+  picker.persistSelection(dialog);
 }
 
 /**
