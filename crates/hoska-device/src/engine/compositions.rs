@@ -335,7 +335,8 @@ impl Transaction<'_> {
         self.store_composition_fields(topic, &CompositionFields::default())?;
         self.end_edit_if_empty(topic)?;
         let last_position = self.get_last_operation_position()?;
-        let operation_ids = self.send(destination, sends)?;
+        let precedes_leave = excluded_user_ids.contains(&self.get_user_id()?);
+        let operation_ids = self.send(destination, sends, precedes_leave)?;
         self.move_drafts_ahead(destination, last_position, &excluded_user_ids)?;
         Ok(operation_ids)
     }

@@ -110,7 +110,7 @@ impl Engine {
         check_length("messages", messages.len(), MAX_PAGE_LENGTH)?;
         self.tune_store(messages.len())?;
         let sends = messages.into_iter().map(|message| (message, None)).collect();
-        self.transact(|transaction| transaction.send(group_id, sends))
+        self.transact(|transaction| transaction.send(group_id, sends, false))
     }
 
     /// Sends a file with `message` as its caption. Recipients download it on demand.
@@ -132,22 +132,25 @@ impl Engine {
         file: NewFile,
     ) -> Result<OperationId, Error> {
         let sends = vec![(message, Some(file))];
-        Ok(self.transact(|transaction| transaction.send(group_id, sends))?[0])
+        Ok(self.transact(|transaction| transaction.send(group_id, sends, false))?[0])
     }
 }
 
 impl Transaction<'_> {
+    /// With `precedes_leave`, the caller must move the drafts ahead of a queued leave.
     pub fn send(
         &mut self,
         topic: Topic,
         sends: Vec<(NewMessage, Option<NewFile>)>,
+        precedes_leave: bool,
     ) -> Result<Vec<OperationId>, Error> {
         self.get_signer()?;
         if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
             self.priority = Priority::Ordinary;
         }
         let refusal = self.find_send_refusal(topic)?.or(self.find_missing_peer_refusal(topic)?);
-        let refusal = refusal.or(self.has_queued_leave(topic)?.then_some(FOLLOWS_LEAVE));
+        let follows_leave = !precedes_leave && self.has_queued_leave(topic)?;
+        let refusal = refusal.or(follows_leave.then_some(FOLLOWS_LEAVE));
         let is_urgent = sends.iter().any(|(message, _)| message.urgent);
         let can_seal = self.is_ready_to_seal(topic)?
             && !self.has_outbox_entries(topic)?
