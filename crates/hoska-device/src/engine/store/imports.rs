@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hoska_group::RecoveryInbox;
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
 
 use super::records::parse_envelope;
@@ -97,14 +98,16 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
-    /// Lists the inbox and the groups that the device is in, is invited to or waits for. It can
+    /// Lists the inboxes and the groups that the device is in, is invited to or waits for. It can
     /// obtain the keys of no other topic, so it only carries their held events.
     pub fn list_own_topics(&self) -> Result<BTreeSet<Topic>, Error> {
         let query = "SELECT topic FROM invitations
                      UNION SELECT topic FROM groups WHERE is_pending OR is_dropped";
         let invited = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
         let topics = self.list_live_groups()?.into_iter().chain(invited);
-        Ok(topics.chain([self.memory.get_inbox()]).collect())
+        let recovery_inbox = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic);
+        let inboxes = recovery_inbox.into_iter().chain(self.find_subscribed_sibling_inbox()?);
+        Ok(topics.chain(inboxes).chain([self.memory.get_inbox()]).collect())
     }
 
     /// Returns the number of held events of each topic that the device only carries.
