@@ -11,14 +11,23 @@ Found by independent testers (models) of field procedures and of earlier leads.
 
 **A copy over the same files** keeps their inodes. So the store counts its openings, and an empty file beside it has that count in its name. Copying earlier files
 leaves the later name in place. The name follows the commit, so no crash looks like a copy. Comparing `ctime` was rejected, because `chmod` and relabeling change it too.
-This costs one commit per opening, and misses a copy that was made during the device's last run.
-Test: `restores::copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelled_offline`.
+A cancellation raises the count too, which covers a copy from the device's last run. The store also records the marker's time of birth, which covers a tool that deletes the later
+name. This costs one commit per opening and one query per fsync.
+Test: `restores::copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelled_offline` and `copy_from_the_last_run_*`.
+
+**A copy from before the upgrade** records no file. It counts as restored if its file was born after its oldest queued draft, or without one, after its last message.
+That was first rejected because it rests on the clock. But a clock that was set back only fails drafts visibly and refuses a reset, while a missed copy sends cancelled text.
+Test: `fixtures_of_every_release_open_with_their_whole_content` opens each store as a copy and, with a later time in its draft, as the original.
 
 **A disk image** refuses a reset once it applies a message of its own device that it has not sealed. Test: `restores::disk_image_refuses_a_reset_once_it_has_a_message_of_its_original`.
 
-**Open.** A snapshot of the whole directory has the files of a plain restart, after which its drafts must be sent. Until an event of its later state arrives, no program can tell
-the two apart. A store that only earlier releases have opened records no file. Comparing its time of birth with its drafts' times would rest on the clock, and fail the drafts of
-stores that must migrate whole. The expected failures are `followup/snapshot_sends_a_draft_that_was_cancelled_offline` and `operator/copy_from_before_the_upgrade_is_not_restored`.
+**No fix is possible for a snapshot.** Take two histories. In one, a device queues a draft offline and restarts. In the other, it queues the draft, a snapshot is taken, it cancels the draft
+offline, and the machine is rolled back. Every byte and time of birth on the disk is equal, and no other party has heard anything. The draft must be sent in the first. Holding every draft after
+every restart would stop offline sending for all users. The expected failure is `followup/snapshot_sends_a_draft_that_was_cancelled_offline`.
+
+**A reset that is safe on any store** must replace the resetting device's keys, because a silent copy is as undetectable. That was designed and not built. The new keys would be a recovered device,
+which cannot send or remove until another member connects, so every reset would silence its user, also offline and on the usual store that has no copy. `init --recover` already offers that.
+The command and the dialog now say that a snapshot or disk image is kept.
 
 **Cost.** A directory that is moved to another file system counts as restored: it refuses a reset, and its queued additions fail. Feed
 sequences can have gaps and exceed 32 bits; they stay below 2^53.

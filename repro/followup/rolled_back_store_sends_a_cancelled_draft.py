@@ -22,13 +22,17 @@ def check_rollback(
     operation_id = phone.start(offline=True).send_message(group_id, CANCELLED_TEXT)
     phone.stop()
     snapshot = {path: path.read_bytes() for path in phone.data_directory.iterdir()}
+    paths_by_inode = {path.stat().st_ino: path for path in snapshot}
     phone.run("cancel", operation_id)
     phone.start(offline=is_offline)
     time.sleep(3)
     phone.stop()
     if not is_control:
         for path in set(phone.data_directory.iterdir()) - set(snapshot):
-            path.unlink()
+            if earlier_path := paths_by_inode.get(path.stat().st_ino):
+                path.rename(earlier_path)
+            else:
+                path.unlink()
         for path, content in snapshot.items():
             path.write_bytes(content)
 

@@ -18,24 +18,30 @@ TEXT = "after the revocation"
 
 
 def check_upgrade(environment: Environment, is_control: bool) -> str | None:
+    # A backup of that release is a closed store. The others have a WAL, and one a redo log.
+    texts = {"backup": TEXT, "device": TEXT, "unclean": "expired"}
+    results = (check_store(environment, is_control, name, text) for name, text in texts.items())
+    return next(filter(None, results), None)
+
+
+def check_store(environment: Environment, is_control: bool, name: str, text: str) -> str | None:
     group_id = json.loads((FIXTURE_DIRECTORY / "v1/expected.json").read_bytes())["group_id"]
     disk_path = environment.allocate_path("disk")
     with ResizableDisk(disk_path, 32):
         device = UpgradableDevice(environment, "phone", environment.binary)
-        # A backup of that release is a closed store.
         device.data_directory = shutil.copytree(
-            FIXTURE_DIRECTORY / "v1/backup", disk_path / "phone"
+            FIXTURE_DIRECTORY / "v1" / name, disk_path / "phone"
         )
         with suppress(OSError), (disk_path / "photos").open("wb", buffering=0) as file:
             for _ in range(0 if is_control else 10_000):
                 file.write(bytes(4096))
         result = device.run("read", group_id, check=False)
         (disk_path / "photos").unlink()
-        require(TEXT in device.run("read", group_id).stdout, "the store has lost its message")
-        if TEXT in result.stdout:
+        require(text in device.run("read", group_id).stdout, "the store has lost its message")
+        if text in result.stdout:
             return None
         require("full" in result.stderr, f"the error does not name its cause: {result.stderr}")
-        return f"expected: the message; got: {result.stderr.strip()}"
+        return f"expected: the message of {name}; got: {result.stderr.strip()}"
 
 
 if __name__ == "__main__":

@@ -9,12 +9,30 @@ use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
 
 use super::Engine;
+use super::group_commit::WORK_RETRY_DELAY;
 use super::inbound::Source;
 use super::store::database::{self, Workload};
 use super::store::redo_log::Record;
 use super::store::reserve::Priority;
 use super::transaction::Transaction;
 use crate::{Error, ErrorCategory};
+
+/// A migration for which the disk has no space stays in the open transaction, so the store can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Migration {
+    Committed,
+    /// The writes of opening the store join that transaction.
+    Opening,
+    /// Every write is refused until `required_size` bytes are available for the commit.
+    Deferred {
+        required_size: u64,
+    },
+}
+
+struct Output<T> {
+    value: T,
+    is_read_only: bool,
+}
 
 impl Engine {
     /// Runs `operation` atomically and durably. After a failure, memory agrees with the store again.
@@ -54,10 +72,26 @@ impl Engine {
 
     /// Commits what only the redo log has, so that the main database is complete by itself.
     pub(super) fn commit_deferred(&mut self) -> Result<(), Error> {
-        if self.redo_log.is_empty() {
+        if self.redo_log.is_empty() && self.migration == Migration::Committed {
             return Ok(());
         }
         self.commit_maintenance(|_| Ok(()))
+    }
+
+    /// Fails, which stops the device, if an error has rolled back a deferred migration.
+    pub(super) fn check_migration(&self) -> Result<(), Error> {
+        let is_lost = self.migration != Migration::Committed && self.connection.is_autocommit();
+        if is_lost { Err(Error::StorageFull) } else { Ok(()) }
+    }
+
+    fn commit_migration_if_space(&mut self) -> Result<(), Error> {
+        let Migration::Deferred { required_size } = self.migration else { return Ok(()) };
+        self.reserve.space = self.reserve.measure_space(&self.connection)?;
+        if self.reserve.space.get_available_size() < required_size {
+            return Ok(());
+        }
+        let deferred = std::mem::replace(&mut self.migration, Migration::Committed);
+        self.commit_transaction().inspect_err(|_| self.migration = deferred)
     }
 
     /// Commits the open transaction after an operation that changes no row.
@@ -66,6 +100,9 @@ impl Engine {
         operation: impl FnOnce(&Connection) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.begin_transaction()?;
+        if self.migration != Migration::Committed {
+            return Err(Error::StorageFull);
+        }
         operation(&self.connection)
             .and_then(|()| self.reserve.admit_transaction(&self.connection, Priority::Deletion))
             .inspect_err(|_| self.roll_back_transaction())?;
@@ -100,15 +137,15 @@ impl Engine {
             (self.connection.total_changes(), self.memory.last_upload_number);
         let is_unmeasured =
             record.as_ref().is_some_and(|record| self.reserve.defer_measurement(record.get_size()));
-        let mut result = self.run_in_savepoint(is_unmeasured, operation);
+        let mut output = None;
+        let mut result = self.run_in_savepoint(is_unmeasured, operation, &mut output);
         let has_written = self.connection.total_changes() != change_count;
-        if has_written {
+        if has_written && self.migration == Migration::Committed {
             // A replay selects records by sequence, and cannot seal the same acknowledgment again.
             let is_replayable = self.get_feed_sequence() > gate.get_counts().last_sequence
                 && self.memory.last_upload_number == upload_number;
             let record = record.filter(|_| is_replayable && !self.reserve.space.is_low());
-            result =
-                result.and_then(|value| self.make_durable(record, is_unmeasured).map(|()| value));
+            result = result.and_then(|()| self.make_durable(record, is_unmeasured));
         }
         // After a failed read, SQLite refuses every write until the outer transaction ends.
         if self.redo_log.is_empty() || matches!(result, Err(Error::Store(_))) {
@@ -118,8 +155,13 @@ impl Engine {
         if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
             self.gate = gate;
             self.memory.contact = contact;
-            self.memory.groups_with_work = groups_with_work;
-            self.memory.groups_awaiting_lookups = groups_awaiting_lookups;
+            // A read-only operation stands although its upkeep has failed.
+            if !output.as_ref().is_some_and(|output| output.is_read_only) {
+                self.memory.groups_with_work.clear();
+                self.memory.groups_awaiting_lookups.clear();
+            }
+            self.memory.groups_with_work.extend(groups_with_work);
+            self.memory.groups_awaiting_lookups.extend(groups_awaiting_lookups);
             self.memory.clear_caches();
         }
         if result.as_ref().is_err_and(|error| error.category() == ErrorCategory::StorageFull)
@@ -130,7 +172,18 @@ impl Engine {
         if let Err(Error::DamagedEvent(id)) = result {
             self.request_damaged(&[id])?;
         }
-        result
+        match (output, result) {
+            (Some(Output { value, .. }), Ok(())) => Ok(value),
+            // Only the upkeep has failed, as on a full disk, which must not prevent reading.
+            (Some(Output { value, is_read_only: true }), Err(error)) => {
+                tracing::debug!(%error, "cannot commit the upkeep of a read");
+                let delay = &mut self.memory.confirmation_delay;
+                *delay = delay.map(|delay| delay.max(WORK_RETRY_DELAY));
+                self.check_sync().map(|()| value)
+            }
+            (_, Err(error)) => Err(error),
+            (None, Ok(())) => unreachable!("a savepoint commits only after its operation"),
+        }
     }
 
     /// The operation that has found the damage is rolled back, so the request needs a transaction.
@@ -148,24 +201,30 @@ impl Engine {
         self.truncate_wal()
     }
 
-    /// An unmeasured operation, such as a replay, is never refused for lack of space.
+    /// An unmeasured operation, such as a replay, is never refused for lack of space. `output` is set
+    /// if `operation` succeeds, even if the savepoint then fails.
     fn run_in_savepoint<T>(
         &mut self,
         is_unmeasured: bool,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+        output: &mut Option<Output<T>>,
+    ) -> Result<(), Error> {
         let mut transaction =
             Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory, &self.network);
         transaction.is_space_short = self.reserve.space.is_short();
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
-        transaction.commit(|priority| {
-            if is_unmeasured || self.connection.total_changes() == change_count {
-                return Ok(());
+        transaction.finish_operation()?;
+        *output =
+            Some(Output { value, is_read_only: self.connection.total_changes() == change_count });
+        transaction.commit(|priority| match self.migration {
+            _ if self.connection.total_changes() == change_count => Ok(()),
+            Migration::Deferred { .. } => Err(Error::StorageFull),
+            Migration::Committed if !is_unmeasured => {
+                self.reserve.admit_transaction(&self.connection, priority)
             }
-            self.reserve.admit_transaction(&self.connection, priority)
-        })?;
-        Ok(value)
+            Migration::Committed | Migration::Opening => Ok(()),
+        })
     }
 
     fn make_durable(&mut self, record: Option<Record>, is_unmeasured: bool) -> Result<(), Error> {
@@ -184,6 +243,7 @@ impl Engine {
     /// Opens a transaction unless one is open, and replays into it what a crash or an error undid.
     fn begin_transaction(&mut self) -> Result<(), Error> {
         self.check_sync()?;
+        self.commit_migration_if_space()?;
         if !self.connection.is_autocommit() {
             return Ok(());
         }
@@ -207,14 +267,16 @@ impl Engine {
         })
     }
 
-    fn replay_records(&mut self) -> Result<(), Error> {
+    pub(super) fn replay_records(&mut self) -> Result<(), Error> {
         self.gate.reload(&self.connection)?;
         // Beside an older backup, a record can have a message that still needs its acknowledgment.
-        self.run_in_savepoint(true, |transaction| transaction.load_upload_number())?;
+        self.run_in_savepoint(true, |transaction| transaction.load_upload_number(), &mut None)?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
-            self.run_in_savepoint(true, |transaction| {
-                transaction.admit_all(envelopes, Source::Relay)
-            })?;
+            self.run_in_savepoint(
+                true,
+                |transaction| transaction.admit_all(envelopes, Source::Relay),
+                &mut None,
+            )?;
         }
         Ok(())
     }
@@ -242,9 +304,9 @@ impl Engine {
         self.check_sync()
     }
 
-    /// Discards the open transaction. Some errors have ended it already.
+    /// Discards the open transaction, unless it has a migration. Some errors have ended it already.
     fn roll_back_transaction(&self) {
-        if !self.connection.is_autocommit() {
+        if !self.connection.is_autocommit() && self.migration == Migration::Committed {
             // ROLLBACK leaves the transaction even when it reports an I/O error.
             let _ = self.execute_cached("ROLLBACK");
         }

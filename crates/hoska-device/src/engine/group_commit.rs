@@ -6,11 +6,12 @@ use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
 use super::Engine;
+use super::backup::copies::Marker;
 use super::store::sqlite;
 use crate::Error;
 
 /// The delay before pending work is repeated after a store error, such as a full disk.
-const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Commits calls and pending work under one fsync, so that the cost of a slow disk does not grow
 /// with their number. [`crate::Device`] and the simulator both drive their engine with it.
@@ -35,6 +36,8 @@ pub(super) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     has_failed: bool,
+    /// `None` while the store is being opened, or if it is not on a disk.
+    pub marker: Option<Marker>,
 }
 
 impl GroupCommitter {
@@ -99,7 +102,17 @@ impl SyncState {
     /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.
     pub fn finish_commit(&mut self, connection: &Connection) -> Result<(), Error> {
         self.has_unsynced_commit = self.is_sync_disabled;
+        self.update_marker(connection);
         if self.is_grouping { Ok(()) } else { self.sync_wal(connection) }
+    }
+
+    /// Does nothing unless all that `connection` has committed is durable.
+    pub fn update_marker(&mut self, connection: &Connection) {
+        if let Some(marker) = self.marker.as_mut().filter(|_| !self.has_unsynced_commit)
+            && let Err(error) = marker.update(connection)
+        {
+            tracing::warn!(%error, "cannot update the marker of the data directory");
+        }
     }
 
     /// Returns the error to report for a failed commit. A failed fsync stops the engine.
@@ -110,9 +123,12 @@ impl SyncState {
     }
 
     fn sync_wal(&mut self, connection: &Connection) -> Result<(), Error> {
-        if std::mem::take(&mut self.has_unsynced_commit) && !sqlite::try_sync_wal(connection) {
-            self.has_failed = true;
-            return Err(Error::SyncFailed);
+        if std::mem::take(&mut self.has_unsynced_commit) {
+            if !sqlite::try_sync_wal(connection) {
+                self.has_failed = true;
+                return Err(Error::SyncFailed);
+            }
+            self.update_marker(connection);
         }
         Ok(())
     }
@@ -121,7 +137,7 @@ impl SyncState {
 impl Engine {
     /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.
     pub(crate) fn check_sync(&self) -> Result<(), Error> {
-        if self.sync_state.has_failed { Err(Error::SyncFailed) } else { Ok(()) }
+        if self.sync_state.has_failed { Err(Error::SyncFailed) } else { self.check_migration() }
     }
 }
 

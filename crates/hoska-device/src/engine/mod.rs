@@ -62,15 +62,16 @@ use rand::rngs::StdRng;
 use rusqlite::Connection;
 
 use self::backup::BackupSource;
+use self::commit::Migration;
 use self::group_commit::SyncState;
 pub use self::group_commit::{Committed, GroupCommitter};
 use self::memory::Memory;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 use self::store::database::{self, Workload};
-use self::store::decode;
 use self::store::redo_log::RedoLog;
 use self::store::reserve::{Priority, Reserve};
+use self::store::{decode, sqlite};
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};
 
@@ -103,6 +104,7 @@ pub struct Engine {
     redo_log: RedoLog,
     reserve: Reserve,
     sync_state: SyncState,
+    migration: Migration,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
     gate: Gate,
@@ -301,6 +303,11 @@ impl Engine {
             gate,
             reserve: Reserve::open(directory, &connection)?,
             sync_state: SyncState::default(),
+            migration: if connection.is_autocommit() {
+                Migration::Committed
+            } else {
+                Migration::Opening
+            },
             connection,
             backup_source: BackupSource::new(directory),
             network: decode(&network)?,
@@ -310,6 +317,10 @@ impl Engine {
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
+        if engine.migration == Migration::Opening {
+            engine.is_spilling = false;
+            engine.replay_records()?;
+        }
         engine.detect_copy(directory)?;
         engine.transact(|transaction| {
             // A full device must open.
@@ -323,6 +334,11 @@ impl Engine {
             transaction.reevaluate_after_upgrade()?;
             transaction.load_group_work()
         })?;
+        if engine.migration == Migration::Opening {
+            // Each page is written to the WAL, and then to the database file.
+            let required_size = 2 * sqlite::measure_dirty_size(&engine.connection);
+            engine.migration = Migration::Deferred { required_size };
+        }
         match engine.commit_deferred().and_then(|()| engine.enable_shrinking()) {
             Err(error) if error.category() != ErrorCategory::StorageFull => Err(error),
             _ => Ok(engine),

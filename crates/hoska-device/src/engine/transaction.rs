@@ -88,21 +88,31 @@ impl<'a> Transaction<'a> {
         self.network.has_retention()
     }
 
-    /// Writes everything that was deferred, and commits unless `check` then fails.
-    pub fn commit(
-        mut self,
-        check: impl FnOnce(Priority) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    /// Writes everything that the operation has deferred.
+    pub fn finish_operation(&mut self) -> Result<(), Error> {
         self.update_changed_groups()?;
         self.update_late_marks()?;
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
+        self.flush_rows()
+    }
+
+    fn flush_rows(&mut self) -> Result<(), Error> {
+        self.buckets.flush(&self.gate)?;
+        self.chains.flush(&self.gate)?;
+        self.draft_blocks.flush(&self.gate)
+    }
+
+    /// Runs the upkeep that the stored state calls for, which any later transaction can repeat, and
+    /// commits unless `check` then fails. Call [`Self::finish_operation`] first.
+    pub fn commit(
+        mut self,
+        check: impl FnOnce(Priority) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.save_waiting_operations()?;
         self.finish_exclusion_delivery()?;
         let confirmation_delay = self.confirm_saved_invitations()?;
-        self.buckets.flush(&self.gate)?;
-        self.chains.flush(&self.gate)?;
-        self.draft_blocks.flush(&self.gate)?;
+        self.flush_rows()?;
         let request_delay = self.gate.get_request_delay()?;
         check(self.priority)?;
         self.gate.commit()?;

@@ -469,6 +469,30 @@ fn copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelled_offline() {
 }
 
 #[test]
+fn copy_from_the_last_run_does_not_seal_a_cancelled_draft_even_if_later_files_are_deleted() {
+    for deletes_later_files in [false, true] {
+        let ([_, bob, _], group, id) = copy_with_draft();
+        let directory = bob.close();
+        let path = directory.path().to_owned();
+        let list_paths = || Vec::from_iter(path.read_dir().unwrap().map(|it| it.unwrap().path()));
+        let mut bob = Peer::open(directory, "restarted");
+        let read_file = |path| (std::fs::read(&path).unwrap(), path);
+        let files = Vec::from_iter(list_paths().into_iter().map(read_file));
+        bob.discard_operation(id).unwrap();
+        let directory = bob.close();
+        for path in list_paths() {
+            if deletes_later_files && files.iter().all(|file| file.1 != path) {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+        files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+        let mut bob = Peer::open(directory, "overwritten");
+        bob.finish_sync(group);
+        assert_eq!(get_state(&mut bob, id), OperationState::Failed, "{deletes_later_files}");
+    }
+}
+
+#[test]
 fn disk_image_refuses_a_reset_once_it_has_a_message_of_its_original() {
     let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
     let group = phone.create_group_with(&mut []);

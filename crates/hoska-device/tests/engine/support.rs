@@ -100,7 +100,9 @@ impl Peer {
         let directory = TempDir::new().unwrap();
         self.copy_store(directory.path()).unwrap();
         let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
-        connection.execute("UPDATE store_file SET inode = NULL, created_ns = NULL", []).unwrap();
+        let update =
+            "UPDATE store_file SET inode = NULL, created_ns = NULL, marker_created_ns = NULL";
+        connection.execute(update, []).unwrap();
         drop(connection);
         Self::open(directory, seed)
     }

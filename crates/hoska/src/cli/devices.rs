@@ -90,6 +90,10 @@ impl DevicesCommand {
                 let kept = keep.iter().map(|query| find_kept_device(&connection, query));
                 connection.reset_devices(recovery_key, kept.collect::<Result<_, _>>()?)?;
                 connection.note_pending_upload(output);
+                output.print_note(
+                    "Every snapshot or disk image of this device has its keys, and is kept too. If \
+                     one is lost, run `hoska init --recover` in a new directory and reset there.",
+                );
                 print_devices(&connection, output)
             }
         }

@@ -3,15 +3,20 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
+use const_format::formatcp;
+use hoska_wire::{EventId, Topic};
 use rand::RngExt;
+use rusqlite::Connection;
 
 use crate::engine::Engine;
+use crate::engine::commit::Migration;
+use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::store::reserve::Priority;
 use crate::engine::store::{database, sqlite};
-use crate::model::Sequence;
+use crate::model::{DeviceId, OperationId, Sequence};
 use crate::{Error, ErrorCategory};
 
 /// More feed entries than an original can have added.
@@ -19,19 +24,62 @@ const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
 /// Bounds the random rest of a gap, which separates the stores that are restored from one backup.
 /// Sequences stay exact in JavaScript for over 500 restores.
 const MAX_RANDOM_GAP: Sequence = 1 << 44;
-/// An empty file with this prefix has the device's ID and the store's `open_count` in its name. Copying
-/// earlier files over the directory leaves that name in place.
 const MARKER_PREFIX: &str = "open-count-";
 
 /// The inode of a file, and its time of birth in nanoseconds if no copy can have the same.
 type FileIdentity = (i64, Option<i64>);
 
+/// An empty file with the device's ID and the store's `open_count` in its name. Each opening and each
+/// cancellation raises that count. Copying earlier files over the directory leaves the later name in
+/// place, or else replaces the file.
+pub(in crate::engine) struct Marker {
+    path: PathBuf,
+    prefix: String,
+    count: i64,
+}
+
+impl Marker {
+    /// Opens the marker with the highest count, or creates one.
+    fn open(directory: &Path, device: DeviceId) -> Result<Self, Error> {
+        let prefix = format!("{MARKER_PREFIX}{device}-");
+        let mut markers =
+            list_markers(directory, &prefix).map_err(|source| Error::from_io(directory, source))?;
+        let (count, path) =
+            markers.pop_last().unwrap_or_else(|| (0, directory.join(format!("{prefix}0"))));
+        let remove =
+            |path: &PathBuf| fs::remove_file(path).map_err(|source| Error::from_io(path, source));
+        if let Err(error) = database::create_file(&path).and(markers.values().try_for_each(remove))
+        {
+            tracing::warn!(%error, "cannot create the marker of the data directory");
+        }
+        Ok(Self { path, prefix, count })
+    }
+
+    /// Takes the store's count, which must be durable, so that a crash never leaves the marker ahead.
+    pub fn update(&mut self, connection: &Connection) -> Result<(), Error> {
+        let mut query = connection.prepare_cached("SELECT open_count FROM store_file")?;
+        let count = query.query_row([], |row| row.get(0))?;
+        if count > self.count {
+            self.count = count;
+            let path = self.path.with_file_name(format!("{}{count}", self.prefix));
+            fs::rename(&self.path, &path).map_err(|source| Error::from_io(&path, source))?;
+            self.path = path;
+        }
+        Ok(())
+    }
+}
+
 impl Engine {
     /// Treats the store as restored if it was last opened in another file, or if a later state of it
     /// was opened in this directory. Call it first.
     pub(in crate::engine) fn detect_copy(&mut self, directory: &Path) -> Result<(), Error> {
-        let (inode, created_ns, open_count): (Option<i64>, Option<i64>, i64) =
-            self.connection.query_row("SELECT * FROM store_file", [], |row| row.try_into())?;
+        let query = "SELECT inode, created_ns, marker_created_ns, open_count FROM store_file";
+        let (inode, created_ns, marker_created_ns, open_count): (
+            Option<i64>,
+            Option<i64>,
+            Option<i64>,
+            i64,
+        ) = self.connection.query_row(query, [], |row| row.try_into())?;
         self.gate.set_min_sequence(self.read_min_sequence()?);
         let Some(identity) = self.read_file_identity()? else { return Ok(()) };
         // FAT and many FUSE drivers number their inodes anew at each mount.
@@ -39,31 +87,59 @@ impl Engine {
             Some((stored, actual)) => stored == actual,
             None => inode == Some(identity.0),
         };
-        let prefix = format!("{MARKER_PREFIX}{}-", self.memory.secrets.id());
-        let markers =
-            list_markers(directory, &prefix).map_err(|source| Error::from_io(directory, source))?;
-        let marked_count = markers.last_key_value().map_or(0, |(&count, _)| count);
-        if (inode.is_some() && !is_same_file) || marked_count > open_count {
+        let marker = Marker::open(directory, self.memory.secrets.id())?;
+        let marker_birth = marker.path.metadata().ok().and_then(|it| get_birth_time(&it));
+        // A new marker has the count 0. A staged store has left its first one behind.
+        let marker_created_ns = marker_created_ns.filter(|_| marker.count > 0);
+        if (inode.is_some() && !is_same_file)
+            || marker.count > open_count
+            || marker_created_ns.zip(marker_birth).is_some_and(|(stored, actual)| stored != actual)
+            || self.is_migrated_copy(identity.1)?
+        {
             self.record_restore()?;
         }
-        let open_count = open_count.max(marked_count).saturating_add(1);
+        let open_count = open_count.max(marker.count).saturating_add(1);
         let result = self.transact(|transaction| {
             transaction.priority = Priority::Deletion;
-            let update = "UPDATE store_file SET inode = ?, created_ns = ?, open_count = ?";
-            Ok(transaction.gate.execute(update, (identity.0, identity.1, open_count)).map(drop)?)
+            let update = "UPDATE store_file SET inode = ?, created_ns = ?, marker_created_ns = ?,
+                          open_count = ?, is_migrated = 0";
+            let row = (identity.0, identity.1, marker_birth, open_count);
+            Ok(transaction.gate.execute(update, row).map(drop)?)
         });
         match result {
             // A full device must open.
-            Err(error) if is_same_file && error.category() == ErrorCategory::StorageFull => {
-                return Ok(());
-            }
+            Err(error) if is_same_file && error.category() == ErrorCategory::StorageFull => {}
             result => result?,
         }
-        // The marker follows the commit, so that a crash never leaves it ahead of the store.
-        if let Err(error) = replace_markers(directory, markers, &format!("{prefix}{open_count}")) {
-            tracing::warn!(%error, "cannot update the marker of the data directory");
+        self.sync_state.marker = Some(marker);
+        if self.migration == Migration::Committed {
+            self.sync_state.update_marker(&self.connection);
         }
         Ok(())
+    }
+
+    /// A store before version 4 has recorded no file. It is a copy if its file was born after a queued
+    /// draft or its last message was written. Both times are from the device's clock.
+    fn is_migrated_copy(&mut self, created_ns: Option<i64>) -> Result<bool, Error> {
+        let Some(created_ns) = created_ns else { return Ok(false) };
+        let created_seconds = Duration::from_nanos(created_ns.unsigned_abs()).as_secs();
+        self.transact(|transaction| {
+            if !transaction.gate.has_row("SELECT 1 FROM store_file WHERE is_migrated", [])? {
+                return Ok(false);
+            }
+            let query = formatcp!("SELECT id FROM operations WHERE {IS_QUEUED} ORDER BY position");
+            if let Some(id) = transaction.gate.query_optional(query, [], |row| row.get(0))? {
+                let (_, draft) = transaction.get_draft(OperationId(id))?;
+                return Ok(draft.sent_at_seconds < created_seconds);
+            }
+            let query = "SELECT topic, event_id FROM operations WHERE event_id IS NOT NULL
+                         ORDER BY position DESC";
+            let row = transaction.gate.query_optional(query, [], |row| row.try_into())?;
+            let Some((topic, id)) = row else { return Ok(false) };
+            let message = transaction.find_message(Topic(topic), EventId(id));
+            let message = transaction.skip_damaged(message)?.flatten();
+            Ok(message.is_some_and(|it| it.body.sent_at_seconds < created_seconds))
+        })
     }
 
     /// Stops what the original may have done or cancelled, and moves new feed entries above its
@@ -113,12 +189,15 @@ impl Engine {
         }
         let path = self.reserve.get_database_path();
         let metadata = path.metadata().map_err(|source| Error::from_io(path, source))?;
-        // Other systems copy the time of birth with a file.
-        let birth = metadata.created().ok().filter(|_| cfg!(target_os = "linux"));
-        let created_ns = birth.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let created_ns = created_ns.filter(|age| !age.is_zero()).map(|age| age.as_nanos() as i64);
-        Ok(Some((metadata.ino().cast_signed(), created_ns)))
+        Ok(Some((metadata.ino().cast_signed(), get_birth_time(&metadata))))
     }
+}
+
+fn get_birth_time(metadata: &fs::Metadata) -> Option<i64> {
+    // Other systems copy the time of birth with a file.
+    let birth = metadata.created().ok().filter(|_| cfg!(target_os = "linux"))?;
+    let age = birth.duration_since(UNIX_EPOCH).ok().filter(|age| !age.is_zero())?;
+    Some(age.as_nanos() as i64)
 }
 
 /// Returns the markers in `directory` whose names start with `prefix`, by their count.
@@ -133,15 +212,4 @@ fn list_markers(directory: &Path, prefix: &str) -> io::Result<BTreeMap<i64, Path
         markers.extend(count.map(|count| (count, entry.path())));
     }
     Ok(markers)
-}
-
-fn replace_markers(
-    directory: &Path,
-    markers: BTreeMap<i64, PathBuf>,
-    file_name: &str,
-) -> Result<(), Error> {
-    database::create_file(&directory.join(file_name))?;
-    markers
-        .values()
-        .try_for_each(|path| fs::remove_file(path).map_err(|source| Error::from_io(path, source)))
 }

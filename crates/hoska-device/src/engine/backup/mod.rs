@@ -3,7 +3,7 @@
 //! In WAL mode, only a checkpoint writes to the database file. After one checkpoint, and for as
 //! long as further ones are suspended, that file is therefore a consistent snapshot.
 
-mod copies;
+pub(super) mod copies;
 mod encryption;
 mod integrity;
 mod restore;

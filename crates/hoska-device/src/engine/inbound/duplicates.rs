@@ -165,7 +165,7 @@ impl Transaction<'_> {
         draft: &DraftIdentity<'_>,
     ) -> Result<Option<Option<StoredMessage>>, Error> {
         let (key, index) = BlockKey::locate_draft(draft.topic, draft.author, draft.operation_id);
-        match self.draft_blocks.edit_row(&self.gate, key)?[index] {
+        match self.draft_blocks.get_row(&self.gate, key)?[index] {
             0 => Ok(None),
             sequence => self.find_message_at(draft.topic, sequence).map(Some),
         }

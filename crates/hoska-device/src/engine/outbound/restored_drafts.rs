@@ -100,6 +100,8 @@ impl Transaction<'_> {
 
     /// Queues `item` for this device's own inbox. It does not count as an unsaved event.
     pub(super) fn publish_cancellation(&mut self, item: &NoticeItem) -> Result<(), Error> {
+        // The marker follows this count, and reveals earlier files without a connection.
+        self.gate.execute("UPDATE store_file SET open_count = open_count + 1", [])?;
         let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
         let envelope = seal_notice(secrets, &secrets.public_keys(), &item.to_notice(), rng)?;
         self.queue_lost_upload(&envelope)?;

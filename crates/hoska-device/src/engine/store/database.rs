@@ -16,7 +16,7 @@ use rusqlite::{Connection, ErrorCode};
 use super::reserve::Reserve;
 use super::schema::{self, FORMAT_VERSION};
 use super::sqlite;
-use crate::Error;
+use crate::{Error, ErrorCategory};
 
 pub const FILE_NAME: &str = "device.db";
 pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
@@ -78,8 +78,9 @@ pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(),
 /// Makes the new journal's directory entry and the deletion of the WAL durable. SQLite syncs them
 /// too, but discards the result.
 fn sync_journal_entry(connection: &Connection) -> Result<(), Error> {
-    let path = connection.path().filter(|_| sqlite::is_on_disk(connection));
-    let Some(directory) = path.and_then(|path| Path::new(path).parent()) else { return Ok(()) };
+    let Some(directory) = sqlite::get_path(connection).and_then(Path::parent) else {
+        return Ok(());
+    };
     create_file(&directory.join(JOURNAL_FILE_NAME))?;
     let file = File::open(directory).map_err(|source| Error::from_io(directory, source))?;
     file.sync_all().map_err(|source| {
@@ -136,7 +137,8 @@ pub fn create(
     Ok(connection)
 }
 
-/// Opens and locks an existing store, and migrates it if an earlier release wrote it.
+/// Opens and locks an existing store, and migrates it if an earlier release wrote it. If the disk has
+/// no space for that, the migration stays in an open transaction.
 pub fn open(directory: &Path) -> Result<Connection, Error> {
     if !directory.join(FILE_NAME).exists() {
         return Err(Error::StoreMissing(directory.to_owned()));
@@ -151,12 +153,25 @@ pub fn open(directory: &Path) -> Result<Connection, Error> {
                 schema::migrate(&transaction, version)?;
                 transaction.commit()
             };
-            // The space of the WAL returns to the reserve, also after a failure.
             let result = migrate().map_err(Error::from);
-            result.and(truncate_wal(&connection)).map(|()| connection)
+            // The space of the WAL returns to the reserve, also after a failure.
+            ignore_full_disk(truncate_wal(&connection))?;
+            if result.is_err() {
+                ignore_full_disk(result)?;
+                connection.execute_batch("PRAGMA cache_spill = OFF; BEGIN")?;
+                schema::migrate(&connection, version)?;
+            }
+            Ok(connection)
         }
         (_, found) => Err(Error::UnsupportedStoreVersion { found, supported: FORMAT_VERSION }),
     }
+}
+
+/// Treats a lack of space as success, because a full device must open.
+pub fn ignore_full_disk(result: Result<(), Error>) -> Result<(), Error> {
+    result.or_else(|error| {
+        (error.category() == ErrorCategory::StorageFull).then_some(()).ok_or(error)
+    })
 }
 
 /// Copies a store into `directory` in one transaction.
@@ -298,7 +313,8 @@ fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
 fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     let layout = formatcp!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = INCREMENTAL");
     let connection = open_file(directory, FILE_NAME, layout)?;
-    checkpoint(&connection)?;
+    // A checkpoint syncs the WAL before it extends the database file.
+    ignore_full_disk(checkpoint(&connection))?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     // Otherwise SQLite compiles some cached statements again whenever a parameter changes.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;

@@ -61,7 +61,7 @@ impl RedoLog {
             Err(error) if error.category() == ErrorCategory::StorageFull => return Ok(log),
             Err(error) => return Err(error),
         };
-        database::checkpoint(&connection)?;
+        database::ignore_full_disk(database::checkpoint(&connection))?;
         let query =
             "SELECT ifnull(max(slot) + 1, 0) FROM records WHERE device = ? AND sequence > ?";
         log.next_slot = connection.query_row(query, (device.0, sequence), |row| row.get(0))?;

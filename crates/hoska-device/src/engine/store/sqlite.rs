@@ -5,11 +5,12 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, OsStr, c_int};
 use std::fs::File;
-use std::path::Path;
-use std::ptr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Once;
+use std::{io, ptr};
 
 use rusqlite::{Connection, ffi};
 
@@ -25,10 +26,22 @@ struct WalMethods {
     /// SQLite takes no POSIX lock on a WAL, so closing this second descriptor releases none.
     file: Option<File>,
     /// Synced with the first commit. SQLite does that too, but discards the result.
+    directory_path: Option<PathBuf>,
+    /// Opened early, because no descriptor may be free at that commit.
     directory: Option<File>,
     has_synced: Cell<bool>,
     /// SQLite ignores a failed sync of an automatic checkpoint, and a kernel may report it only once.
     has_failed: Cell<bool>,
+}
+
+impl WalMethods {
+    fn sync_directory_once(&self) -> io::Result<()> {
+        match (&self.directory, self.directory_path.as_ref().filter(|_| !self.has_synced.get())) {
+            (_, None) => Ok(()),
+            (Some(directory), _) => directory.sync_all(),
+            (None, Some(path)) => File::open(path)?.sync_all(),
+        }
+    }
 }
 
 /// Stops every allocation from taking a global lock. Call it before opening a connection.
@@ -46,6 +59,16 @@ pub fn is_on_disk(connection: &Connection) -> bool {
     let vfs = get_pointer::<ffi::sqlite3_vfs>(connection, ffi::SQLITE_FCNTL_VFS_POINTER);
     // SAFETY: `vfs` is null or valid while `connection` is, and its name is a C string.
     unsafe { vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == c"unix") }
+}
+
+/// Returns the path of a database on a disk. [`Connection::path`] has none that is not UTF-8.
+pub fn get_path(connection: &Connection) -> Option<&Path> {
+    // SAFETY: the name is null, or a C string that is valid while `connection` is.
+    let name = unsafe {
+        let pointer = ffi::sqlite3_db_filename(connection.handle(), c"main".as_ptr());
+        (!pointer.is_null() && is_on_disk(connection)).then(|| CStr::from_ptr(pointer))
+    };
+    name.map(|name| Path::new(OsStr::from_bytes(name.to_bytes())))
 }
 
 /// Returns an upper bound on the bytes that committing the open transaction writes to the WAL.
@@ -68,20 +91,23 @@ pub fn wrap_wal_methods(connection: &Connection) -> bool {
     let wal = get_pointer::<ffi::sqlite3_file>(connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
     // SAFETY: `wal` is null or valid while `connection` is, and no other thread uses it.
     let Some(wal) = (unsafe { wal.as_mut() }) else { return false };
-    let has_fdatasync =
-        is_on_disk(connection) && cfg!(any(target_os = "linux", target_os = "android"));
+    let has_fdatasync = cfg!(any(target_os = "linux", target_os = "android"));
     // SAFETY: a method table is valid until its file is closed, and `close_wal` drops the reference.
     let original = unsafe { wal.pMethods.as_ref() };
     let Some(original) = original.filter(|methods| !is_wrapped(methods)) else {
         return original.is_some();
     };
-    let path = connection.path().filter(|_| has_fdatasync);
-    let file = path.and_then(|path| File::open(format!("{path}-wal")).ok());
-    let directory = path.and_then(|path| File::open(Path::new(path).parent()?).ok());
+    let path = get_path(connection);
+    let open_wal =
+        |path: &Path| File::open([path.as_os_str(), "wal".as_ref()].join("-".as_ref())).ok();
+    let file = path.filter(|_| has_fdatasync).and_then(open_wal);
+    let directory_path = path.and_then(Path::parent).map(Path::to_owned);
+    let directory = directory_path.as_ref().and_then(|path| File::open(path).ok());
     let (has_synced, has_failed) = Default::default();
     let methods =
         ffi::sqlite3_io_methods { xSync: Some(sync_wal), xClose: Some(CLOSE_WAL), ..*original };
-    let methods = WalMethods { methods, original, file, directory, has_synced, has_failed };
+    let methods =
+        WalMethods { methods, original, file, directory_path, directory, has_synced, has_failed };
     wal.pMethods = Box::into_raw(Box::new(methods)).cast();
     true
 }
@@ -117,18 +143,15 @@ fn get_pointer<T>(connection: &Connection, opcode: c_int) -> *mut T {
 unsafe extern "C" fn sync_wal(wal: *mut ffi::sqlite3_file, flags: c_int) -> c_int {
     // SAFETY: SQLite reaches this function only through the `WalMethods` of `wal`.
     let methods = unsafe { &*(*wal).pMethods.cast::<WalMethods>() };
-    let files = methods.file.as_ref().zip(methods.directory.as_ref());
-    let status = match (files, methods.original.xSync) {
-        (Some((file, directory)), _) => {
-            let sync_entry =
-                |()| if methods.has_synced.get() { Ok(()) } else { directory.sync_all() };
-            let result = file.sync_data().and_then(sync_entry);
-            result.map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK)
-        }
+    let mut status = match (&methods.file, methods.original.xSync) {
+        (Some(file), _) => file.sync_data().map_or(ffi::SQLITE_IOERR_FSYNC, |()| ffi::SQLITE_OK),
         // SAFETY: `original` has the methods with which `wal` was opened.
         (_, Some(sync)) => unsafe { sync(wal, flags) },
         (_, None) => ffi::SQLITE_IOERR_FSYNC,
     };
+    if status == ffi::SQLITE_OK && methods.sync_directory_once().is_err() {
+        status = ffi::SQLITE_IOERR_FSYNC;
+    }
     let flag = if status == ffi::SQLITE_OK { &methods.has_synced } else { &methods.has_failed };
     flag.set(true);
     status
@@ -189,6 +212,24 @@ mod tests {
             let methods = &mut *(*wal).pMethods.cast::<WalMethods>().cast_mut();
             methods.directory = Some(File::open("/dev/null").unwrap());
         }
+        let error = connection.execute_batch("CREATE TABLE second (value)").unwrap_err();
+        assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
+    }
+
+    #[test]
+    fn directory_sync_is_checked_without_descriptors_and_in_a_path_that_is_not_utf_8() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join(OsStr::from_bytes(b"Donn\xe9es"));
+        drop(super::super::database::create(&directory, |_| Ok(())).unwrap());
+        let connection = super::super::database::open(&directory).unwrap();
+        let wal = get_pointer::<ffi::sqlite3_file>(&connection, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
+        // SAFETY: as in `execute_with_failing_sync`.
+        let methods = unsafe {
+            assert!(is_wrapped(&*(*wal).pMethods));
+            &mut *(*wal).pMethods.cast::<WalMethods>().cast_mut()
+        };
+        assert!(methods.file.take().is_some() && methods.directory.take().is_some());
+        methods.directory_path = Some("/dev/null".into());
         let error = connection.execute_batch("CREATE TABLE second (value)").unwrap_err();
         assert_eq!(error.sqlite_error().unwrap().extended_code.get(), ffi::SQLITE_IOERR_FSYNC);
     }

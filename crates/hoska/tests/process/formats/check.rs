@@ -32,6 +32,7 @@ const TEXTS: [&str; 9] = [
 ];
 /// The number of [`TEXTS`] that were sent while the relays ran.
 const RELAYED_COUNT: usize = 6;
+const POSTDATING_SECONDS: u64 = 0x70 << 28;
 
 /// The contents of `expected.json`.
 #[derive(Serialize, Deserialize)]
@@ -66,9 +67,13 @@ pub fn check_fixtures(source: &Path, detects_copies: bool) {
         &expected.backup_key,
     )
     .expect_success();
-    for name in ["device", "restored"] {
+    copy_directory(&root.join("device"), &root.join("copied"));
+    if !detects_copies {
+        postdate_draft(&root.join("device"));
+    }
+    for name in ["device", "copied", "restored"] {
         let device = start_device(&root.join(name), OFFLINE);
-        let is_restored = name == "restored" || detects_copies;
+        let is_restored = name != "device" || detects_copies;
         check_store(&device, &expected, is_restored);
         if is_restored {
             device.resend_draft(expected.operation_ids[0]);
@@ -80,6 +85,19 @@ pub fn check_fixtures(source: &Path, detects_copies: bool) {
     expected.identity_texts.check(&root, &root.join("operator/network.json"), &unclean);
     check_export(&root, &expected);
     check_relay(&root, &expected);
+}
+
+/// Makes a copy of a store before version 4 look like its original, which is older than its draft.
+fn postdate_draft(directory: &Path) {
+    let store = rusqlite::Connection::open(directory.join("device.db")).unwrap();
+    store
+        .set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
+        .unwrap();
+    let query = "SELECT draft FROM operations WHERE state = 0";
+    let mut draft: Vec<u8> = store.query_row(query, [], |row| row.get(0)).unwrap();
+    // The last byte that is not zero is the highest of the varint `sent_at_seconds`.
+    *draft.iter_mut().rfind(|byte| **byte != 0).unwrap() += (POSTDATING_SECONDS >> 28) as u8;
+    store.execute("UPDATE operations SET draft = ? WHERE state = 0", [draft]).unwrap();
 }
 
 fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
@@ -95,6 +113,10 @@ fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
         let mut groups = actual["groups"].as_array_mut().unwrap().iter_mut();
         let group = groups.find(|it| it["details"]["group_id"] == group_id.to_string()).unwrap();
         assert_eq!(std::mem::replace(&mut group["details"]["restored_count"], 0.into()), 1);
+    } else {
+        let time = actual["operations"][0]["sent_at_ms"].as_u64().unwrap();
+        let original_time = (time - POSTDATING_SECONDS * 1000).to_string();
+        actual = actual.to_string().replace(&time.to_string(), &original_time).parse().unwrap();
     }
     assert_includes(&actual, store, "store");
     assert_eq!(device.list_texts(group_id), [&TEXTS[1..RELAYED_COUNT], &["sealed"]].concat());
