@@ -411,6 +411,29 @@ fn import_is_uploaded_during_steady_own_sends() {
 }
 
 #[test]
+fn import_overtakes_every_backlog_of_a_lower_class() {
+    for (backlog_class, is_own, class) in [
+        (Class::Message, true, Class::Urgent),
+        (Class::Message, false, Class::Urgent),
+        (Class::Bulk, false, Class::Urgent),
+        (Class::Bulk, false, Class::Message),
+    ] {
+        let (mut world, mut history) = (World::new(3), History::new(1, 10));
+        let member = world.add_sender(&history);
+        let gateway = world.add_member(LinkProfile::SLOW, &history);
+        let backlog = Vec::from_iter((0..1000).map(|_| history.add_message(backlog_class, None)));
+        match is_own {
+            true => world.get_replica(gateway).queue_uploads(&backlog),
+            false => world.get_replica(gateway).import_events(&backlog),
+        }
+        world.run_for(Duration::from_secs(5));
+        let imported = [history.add_message(class, None)];
+        world.get_replica(gateway).import_events(&imported);
+        world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
+    }
+}
+
+#[test]
 fn import_overtakes_an_own_file_which_is_uploaded_once() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let member = world.add_sender(&history);

@@ -18,13 +18,13 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         self.history.advance(replica, &mut self.links, now)?;
-        let is_publishing = |topic| match self.subscriptions.has_imports(topic) {
+        let find_published_class = |topic| match self.subscriptions.has_imports(topic) {
             // The device's own sends may never pause, and a repair skips those that are queued.
-            true => self.publisher.is_repairing_topic(topic),
-            false => self.publisher.is_publishing(topic),
+            true => self.publisher.find_repaired_class(topic),
+            false => self.publisher.is_publishing(topic).then_some(Class::Control),
         };
         let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
-        for report in self.reconciler.advance(replica, sink, is_publishing, now)? {
+        for report in self.reconciler.advance(replica, sink, find_published_class, now)? {
             self.handle_report(replica, report, now)?;
         }
         if !replica.get_groups_with_drafts().is_empty() {

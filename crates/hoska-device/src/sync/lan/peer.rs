@@ -363,7 +363,7 @@ impl Peer {
         }
         self.own_requests =
             self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
-        let reports = self.reconciler.advance(replica, &mut self.output, |_| false, now)?;
+        let reports = self.reconciler.advance(replica, &mut self.output, |_| None, now)?;
         // Each pass starts at the first topic, so an earlier start would never reach the last ones.
         if !self.reconciler.has_due_rounds(now) && std::mem::take(&mut self.has_peer_changed) {
             for TopicInterest { topic, .. } in &self.downloaded {

@@ -1,11 +1,13 @@
 //! A batch: events of one topic that are published together and receipted together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use hoska_wire::fragment::{MAX_INLINE_LENGTH, Manifest};
 use hoska_wire::frame::{Refusal, RequestId};
-use hoska_wire::{Envelope, EventId, RelayId, Topic};
+use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
+use super::repair::Bucket;
 use crate::replica::{UploadPosition, UploadReport};
 use crate::sync::Time;
 use crate::sync::path::Path;
@@ -16,15 +18,36 @@ use crate::sync::work_table::{FragmentRange, Priority, RequestKey};
 pub(super) enum Lane {
     Control,
     Urgent,
+    /// Control events and urgent messages from files and LAN peers.
+    UrgentImport,
     Message,
-    /// Events that relays have lost or never had.
+    /// Other events that relays have lost or never had, except chunks.
     Repair,
+    BulkRepair,
     Bulk,
 }
 
 impl Lane {
-    pub const ALL: [Self; 5] =
-        [Self::Control, Self::Urgent, Self::Message, Self::Repair, Self::Bulk];
+    pub const ALL: [Self; 7] = [
+        Self::Control,
+        Self::Urgent,
+        Self::UrgentImport,
+        Self::Message,
+        Self::Repair,
+        Self::BulkRepair,
+        Self::Bulk,
+    ];
+
+    /// Returns the buckets from which the lane takes repairs, unless it takes the upload queue.
+    pub fn get_repair_buckets(self) -> Option<RangeInclusive<Bucket>> {
+        let (first, last) = match self {
+            Self::UrgentImport => (Class::Control, Class::Urgent),
+            Self::Repair => (Class::Control, Class::Message),
+            Self::BulkRepair => (Class::Bulk, Class::Bulk),
+            Self::Control | Self::Urgent | Self::Message | Self::Bulk => return None,
+        };
+        Some((first, Topic([0; 32]), 0)..=(last, Topic([u8::MAX; 32]), Epoch::MAX))
+    }
 
     pub fn priority(self) -> Priority {
         self as Priority
@@ -43,7 +66,7 @@ pub(super) struct BatchKey {
 impl BatchKey {
     /// Returns whether the batch is a repair that supplies no dependency of another.
     pub fn is_optional(self) -> bool {
-        self.lane == Lane::Repair && self.depth == 0
+        self.lane.get_repair_buckets().is_some() && self.depth == 0
     }
 }
 

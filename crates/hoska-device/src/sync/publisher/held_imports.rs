@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use hoska_wire::{Envelope, EventId, Topic};
 
+use super::batch::Lane;
 use super::repair::{Bucket, get_load_count};
 use crate::sync::Time;
 
@@ -27,7 +29,7 @@ pub(super) struct HeldImports {
     queues: BTreeMap<Bucket, Queue>,
     topics: BTreeMap<Topic, TopicState>,
     /// Buckets take turns, so that one of orphans does not delay the others for long.
-    last_bucket: Option<Bucket>,
+    last_buckets: BTreeMap<Lane, Bucket>,
     now: Time,
     /// Set while every queue is postponed.
     resume_time: Option<Time>,
@@ -151,13 +153,15 @@ impl HeldImports {
         self.resume_time.into_iter().chain(self.probe_time).min()
     }
 
-    /// Removes a due probe, or else the next IDs of the next bucket that is not postponed.
-    pub fn take_ids(&mut self) -> Option<(Topic, Vec<EventId>)> {
-        if let Some((topic, id)) = self.due_probes.pop() {
+    /// Removes a due probe, or else the next IDs of the next bucket of `lane` that is not postponed.
+    pub fn take_ids(&mut self, lane: Lane) -> Option<(Topic, Vec<EventId>)> {
+        if lane == Lane::Repair
+            && let Some((topic, id)) = self.due_probes.pop()
+        {
             return Some((topic, vec![id]));
         }
-        let bucket @ (class, topic, _) = self.select_bucket()?;
-        self.last_bucket = Some(bucket);
+        let bucket @ (class, topic, _) = self.select_bucket(lane)?;
+        self.last_buckets.insert(lane, bucket);
         let Queue { ids, last_id } = self.queues.get_mut(&bucket)?;
         let start = last_id.filter(|id| Some(id) < ids.last()).map_or(Unbounded, Excluded);
         let later_ids = ids.extract_if((start, Unbounded), |_| true);
@@ -170,17 +174,28 @@ impl HeldImports {
         Some((topic, taken_ids))
     }
 
-    fn select_bucket(&mut self) -> Option<Bucket> {
+    fn select_bucket(&mut self, lane: Lane) -> Option<Bucket> {
         if self.resume_time.is_some() {
             return None;
         }
         let get_resume_time = |bucket @ (_, topic, _): &Bucket| {
             self.topics.get(topic).map_or(Time::ZERO, |state| state.get_resume_time(bucket))
         };
-        let later = self.queues.range((self.last_bucket.map_or(Unbounded, Excluded), Unbounded));
-        let mut buckets = later.chain(&self.queues).map(|(bucket, _)| *bucket);
-        let bucket = buckets.find(|bucket| get_resume_time(bucket) <= self.now);
-        if bucket.is_none() {
+        // Orphans must not delay the device's own messages.
+        let is_eligible = |bucket: &Bucket| {
+            lane != Lane::UrgentImport
+                || self.topics.get(&bucket.1).is_none_or(|state| {
+                    state.new_refused_buckets.is_empty()
+                        && !state.old_refused_buckets.contains(bucket)
+                })
+        };
+        let range = lane.get_repair_buckets()?;
+        let start = self.last_buckets.get(&lane).map_or(range.start_bound(), Excluded);
+        let later = self.queues.range((start, range.end_bound()));
+        let mut buckets = later.chain(self.queues.range(range.clone())).map(|(bucket, _)| *bucket);
+        let bucket =
+            buckets.find(|bucket| get_resume_time(bucket) <= self.now && is_eligible(bucket));
+        if bucket.is_none() && self.queues.keys().all(|bucket| get_resume_time(bucket) > self.now) {
             self.resume_time = self.queues.keys().map(get_resume_time).min();
         }
         bucket

@@ -256,7 +256,9 @@ impl Publisher {
             Lane::Control => Class::Control,
             Lane::Urgent => Class::Urgent,
             Lane::Message => Class::Message,
-            Lane::Repair => return self.load_repair(replica),
+            Lane::UrgentImport | Lane::Repair | Lane::BulkRepair => {
+                return self.load_repair(replica, lane);
+            }
             Lane::Bulk => Class::Bulk,
         };
         let cursor = &mut self.cursors[class as usize];

@@ -62,24 +62,31 @@ impl Publisher {
         !self.repairs.is_empty()
     }
 
-    /// Returns whether repairs of `topic` are queued or being sent.
-    pub fn is_repairing_topic(&self, topic: Topic) -> bool {
+    /// Returns the most urgent class of which repairs of `topic` are queued or being sent.
+    pub fn find_repaired_class(&self, topic: Topic) -> Option<Class> {
         let is_active = |batch: &Batch| {
             batch.topic == topic
                 && batch.is_repair()
                 && !matches!(batch.state, BatchState::Waiting(_))
         };
-        (self.table.is_active() && self.repairs.keys().any(|(_, other, _)| *other == topic))
-            || !self.table.list_keys(is_active).is_empty()
+        let keys = self.table.list_keys(is_active).into_iter();
+        let sent =
+            keys.filter_map(|key| Some(self.table.get(key)?.envelopes.first()?.header().class));
+        let queued = self.repairs.keys().find(|bucket| self.table.is_active() && bucket.1 == topic);
+        sent.chain(queued.map(|bucket| bucket.0)).min()
     }
 
-    /// Adds batches from one queued epoch, and returns false if none is due.
-    pub(super) fn load_repair(&mut self, replica: &mut impl Replica) -> Result<bool, Error> {
+    /// Adds batches from one queued epoch to `lane`, and returns false if none is due.
+    pub(super) fn load_repair(
+        &mut self,
+        replica: &mut impl Replica,
+        lane: Lane,
+    ) -> Result<bool, Error> {
         if !self.may_load_repairs() {
             return Ok(false);
         }
-        let part = self.take_repair(replica)?.or_else(|| {
-            let (topic, ids) = self.held_imports.take_ids()?;
+        let part = self.take_repair(replica, lane)?.or_else(|| {
+            let (topic, ids) = self.held_imports.take_ids(lane)?;
             Some(RepairPart { topic, ids, includes_orphans: true, relay: None })
         });
         let Some(RepairPart { topic, ids, includes_orphans, relay }) = part else {
@@ -94,16 +101,24 @@ impl Publisher {
         // A key event that lacks wraps would hide the gap from the members that have them all, so it
         // is uploaded only as a dependency.
         envelopes.retain(Envelope::is_complete);
-        self.insert_batches(topic, Lane::Repair, 0, relay, envelopes);
+        self.insert_batches(topic, lane, 0, relay, envelopes);
         Ok(true)
     }
 
-    /// Removes IDs from the first queued epoch, and returns those to upload now.
-    fn take_repair(&mut self, replica: &mut impl Replica) -> Result<Option<RepairPart>, Error> {
-        let buckets = self.repairs.keys().filter(|bucket| Some(bucket.1) != self.throttled_topic);
-        let bucket = buckets.chain(self.repairs.keys()).next().copied();
+    /// Removes IDs from the first queued epoch of `lane`, and returns those to upload now.
+    fn take_repair(
+        &mut self,
+        replica: &mut impl Replica,
+        lane: Lane,
+    ) -> Result<Option<RepairPart>, Error> {
+        let Some(range) = lane.get_repair_buckets() else { return Ok(None) };
+        let buckets = (self.repairs.range(range).map(|(bucket, _)| *bucket)).filter(|bucket| {
+            lane != Lane::UrgentImport || self.imported_topics.contains(&bucket.1)
+        });
+        let unthrottled = buckets.clone().filter(|bucket| Some(bucket.1) != self.throttled_topic);
+        let bucket = unthrottled.chain(buckets).next();
         let Some(Entry::Occupied(mut entry)) = bucket.map(|it| self.repairs.entry(it)) else {
-            self.throttled_topic = None;
+            self.throttled_topic.take_if(|_| self.repairs.is_empty());
             return Ok(None);
         };
         let bucket @ (class, topic, epoch) = *entry.key();
@@ -233,7 +248,7 @@ mod tests {
         let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
         let repair = Repair { ids: None, includes_orphans: true, relay: None };
         publisher.queue_repair(TOPIC, Class::Message, 1, repair);
-        publisher.load_repair(&mut engine).unwrap();
+        publisher.load_repair(&mut engine, Lane::Repair).unwrap();
         let count = publisher.repairs.values().flat_map(|repair| &repair.ids).flatten().count();
         assert!(count <= MAX_SKIPPED_COUNT, "over {count} IDs were listed in one step");
     }
@@ -254,7 +269,7 @@ mod tests {
         queue_epochs(&mut publisher);
         for has_remainder in [true, false] {
             publisher.skipped_count = 0;
-            while publisher.load_repair(&mut engine).unwrap() {}
+            while publisher.load_repair(&mut engine, Lane::Repair).unwrap() {}
             assert_eq!(publisher.is_repairing(), has_remainder);
         }
         queue_epochs(&mut publisher);

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_wire::{EventId, Topic};
+use hoska_wire::{Envelope, EventId, Topic};
 
-use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase};
+use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase, split_envelopes};
 use crate::sync::Time;
 use crate::sync::work_table::RequestKey;
 
@@ -30,8 +30,10 @@ pub(super) struct BatchTable {
 
 impl BatchTable {
     pub fn insert(&mut self, lane: Lane, depth: i32, batch: Batch) {
-        self.insert_at(BatchKey { lane, depth, sequence: self.next_sequence }, batch);
-        self.next_sequence += 1;
+        let key = BatchKey { lane, depth, sequence: self.next_sequence };
+        // Each event has a sequence, so that the parts of a split batch keep their order.
+        self.next_sequence += batch.envelopes.len() as u64;
+        self.insert_at(key, batch);
     }
 
     fn insert_at(&mut self, key: BatchKey, batch: Batch) {
@@ -71,6 +73,20 @@ impl BatchTable {
             self.set_state(key, state.get_attempt().map_or(state, |_| BatchState::Ready));
         }
         Some(batch.select_events(is_selected))
+    }
+
+    /// Shortens a batch to `max_length` bytes or one event, and inserts the rest right after it. Both
+    /// are ready, because the earlier requests cover other events.
+    pub fn split_batch(&mut self, key: BatchKey, max_length: usize) {
+        let Some(batch) = self.remove(key) else { return };
+        let mut runs = split_envelopes(batch.envelopes.clone(), max_length).into_iter();
+        let ids = BTreeSet::from_iter(runs.next().iter().flatten().map(Envelope::id));
+        let first = batch.select_events(|id| ids.contains(id));
+        self.insert_at(key, Batch { last_refusal: batch.last_refusal.clone(), ..first });
+        if runs.next().is_some() {
+            let key = BatchKey { sequence: key.sequence + ids.len() as u64, ..key };
+            self.insert_at(key, batch.select_events(|id| !ids.contains(id)));
+        }
     }
 
     pub fn get(&self, key: BatchKey) -> Option<&Batch> {

@@ -31,6 +31,12 @@ impl Publisher {
         original: Option<RequestKey>,
         now: Time,
     ) {
+        // A batch that was sized for a faster link would outlast every connection that repeats it.
+        let window = self.work.get_window(path).min(self.work.get_device_window());
+        let max_length = window.max(Limits::UPLINK.initial_window);
+        if self.table.get(key).is_some_and(|it| it.envelopes.len() > 1 && it.length > max_length) {
+            self.table.split_batch(key, max_length);
+        }
         let needs_fragments =
             self.table.get(key).is_some_and(|batch| self.needs_fragments(batch, path));
         let (Some(batch), Some(link)) = (self.table.get_mut(key), links.get_mut(path.connection))

@@ -169,7 +169,7 @@ impl Reconciler {
         &mut self,
         replica: &mut impl Replica,
         sink: &mut impl QuerySink,
-        is_publishing: &impl Fn(Topic) -> bool,
+        find_published_class: &impl Fn(Topic) -> Option<Class>,
         now: Time,
     ) -> Result<(), Error> {
         for key in self.table.list_overdue() {
@@ -207,8 +207,9 @@ impl Reconciler {
             };
             if task.is_bound() {
                 self.set_stalled(&task, true);
-                let (round, is_publishing) = ((task.topic, path), is_publishing(task.topic));
-                return self.start_round(replica, sink, round, is_publishing, Some(key), now);
+                let (round, published_class) =
+                    ((task.topic, path), find_published_class(task.topic));
+                return self.start_round(replica, sink, round, published_class, Some(key), now);
             }
             self.send_task(sink, task, (path, priority), Some(key), now);
             break;

@@ -378,12 +378,12 @@ impl Reconciler {
     }
 
     /// Processes comparisons, sends hedges and starts the rounds that are due. After an error, call
-    /// [`Self::restart_rounds`].
+    /// [`Self::restart_rounds`]. Rounds upload only the classes before `find_published_class`.
     pub fn advance(
         &mut self,
         replica: &mut impl Replica,
         sink: &mut impl QuerySink,
-        is_publishing: impl Fn(Topic) -> bool,
+        find_published_class: impl Fn(Topic) -> Option<Class>,
         now: Time,
     ) -> Result<Vec<Report>, Error> {
         self.last_advance_time = now;
@@ -398,15 +398,15 @@ impl Reconciler {
         let is_responsive =
             |id| self.topology.find_route(id).is_some_and(|route| route.is_responsive);
         self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
-        self.send_hedge(replica, sink, &is_publishing, now)?;
-        self.start_rounds(replica, sink, &is_publishing, 0, now)?;
+        self.send_hedge(replica, sink, &find_published_class, now)?;
+        self.start_rounds(replica, sink, &find_published_class, 0, now)?;
         self.dispatch_tasks(sink, true, now);
         let has_round = |topic: &Topic| self.iter_rounds(*topic, Class::Control).next().is_some();
         self.table.is_throttled =
             self.preferred_topics.iter().any(has_round) && self.table.has_active_request(0);
         self.dispatch_queries(sink, now);
         for priority in 1..=CONFIRMATION_PRIORITY {
-            self.start_rounds(replica, sink, &is_publishing, priority, now)?;
+            self.start_rounds(replica, sink, &find_published_class, priority, now)?;
         }
         Ok(std::mem::take(&mut self.reports))
     }

@@ -61,7 +61,7 @@ impl Reconciler {
         sink: &mut impl QuerySink,
         now: Time,
     ) -> Result<(), Error> {
-        self.start_rounds(replica, sink, &|_| true, 0, now)
+        self.start_rounds(replica, sink, &|_| Some(Class::Control), 0, now)
     }
 
     /// Compares the control events of `topics` on all paths at once.

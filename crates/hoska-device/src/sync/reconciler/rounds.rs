@@ -41,7 +41,7 @@ impl Reconciler {
         &mut self,
         replica: &mut impl Replica,
         sink: &mut impl QuerySink,
-        is_publishing: &impl Fn(Topic) -> bool,
+        find_published_class: &impl Fn(Topic) -> Option<Class>,
         priority: Priority,
         now: Time,
     ) -> Result<(), Error> {
@@ -54,12 +54,12 @@ impl Reconciler {
                 if !self.has_any_room(priority) {
                     return Ok(());
                 }
-                let is_publishing = is_publishing(topic);
-                let path = self.select_round_path(topic, is_publishing, now);
+                let published_class = find_published_class(topic);
+                let path = self.select_round_path(topic, published_class, now);
                 let Some(path) = path.filter(|path| self.table.has_room(*path, priority)) else {
                     break;
                 };
-                self.start_round(replica, sink, (topic, path), is_publishing, None, now)?;
+                self.start_round(replica, sink, (topic, path), published_class, None, now)?;
             }
         }
         Ok(())
@@ -75,11 +75,17 @@ impl Reconciler {
     }
 
     /// Returns the best usable path for a due round, and updates the topic's wakeup.
-    fn select_round_path(&mut self, topic: Topic, is_publishing: bool, now: Time) -> Option<Path> {
+    fn select_round_path(
+        &mut self,
+        topic: Topic,
+        published_class: Option<Class>,
+        now: Time,
+    ) -> Option<Path> {
         self.wakeups.remove(&topic);
-        for class in &mut self.topics.get_mut(&topic)?.classes {
+        let first_postponed = published_class.map_or(Class::ALL.len(), |class| class as usize);
+        for class in &mut self.topics.get_mut(&topic)?.classes[first_postponed..] {
             for request in class.plan.requests.values_mut() {
-                if is_publishing && request.upload_time.is_some_and(|time| time <= now) {
+                if request.upload_time.is_some_and(|time| time <= now) {
                     request.upload_time = Some(now + UPLOAD_POSTPONEMENT);
                 }
             }
@@ -155,7 +161,7 @@ impl Reconciler {
         replica: &mut impl Replica,
         sink: &mut impl QuerySink,
         (topic, path): (Topic, Path),
-        is_publishing: bool,
+        published_class: Option<Class>,
         original: Option<RequestKey>,
         now: Time,
     ) -> Result<(), Error> {
@@ -179,8 +185,8 @@ impl Reconciler {
                 continue;
             }
             let request = state[class].plan.take_request(path, now);
-            let may_upload =
-                !is_publishing && (state.interest.has_imports || request.upload_time.is_some());
+            let may_upload = published_class.is_none_or(|other| class < other)
+                && (state.interest.has_imports || request.upload_time.is_some());
             let round = Round::new(path, role, request, may_upload, replica.read_clock());
             state[class].rounds.insert(path, round);
             ranges.extend(comparisons);
