@@ -150,10 +150,19 @@ pub enum NoticeItem {
     RemovedUser {
         /// The user's log, which proves that the sender is a sibling.
         log: UserLog,
-        /// The group, or `None` for all groups.
+        /// The group. Earlier builds wrote `None` for all groups.
         group: Option<Topic>,
         /// The removed user.
         user: UserId,
+    },
+    /// For a sibling, which may have a grant that the sender lacks: a removal from all groups.
+    RemovedEverywhere {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// The removed user.
+        user: UserId,
+        /// Groups in which the sender has sealed the removal, which ends the concurrent grants.
+        sealed_groups: Vec<Topic>,
     },
 }
 

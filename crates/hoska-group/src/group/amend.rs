@@ -1,5 +1,7 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
+use std::sync::Arc;
+
 use hoska_wire::{Envelope, EventId, codec};
 use rand::CryptoRng;
 
@@ -9,6 +11,7 @@ use crate::amendment::Amendment;
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId, UserLog};
+use crate::index_set::IndexSet;
 use crate::membership::{Decision, DroppedUser, Evaluation, RatificationPlan, SyncProgress};
 
 /// An event takes no further cutoff once its cutoffs have this many bytes.
@@ -170,14 +173,17 @@ impl Group {
     /// Returns true if `user` has a removal or leave outside the pasts of `heads`, or a demotion if
     /// `role` is admin.
     pub fn has_exclusion_outside(&self, user: UserId, role: Role, heads: &[EventId]) -> bool {
-        let heads = Vec::from_iter(heads.iter().filter_map(|&id| self.dag.find_index(id)));
-        self.ledger.has_exclusion_outside(user, role, &self.dag.merge_changes(&heads))
+        self.ledger.has_exclusion_outside(user, role, &self.merge_head_changes(heads))
     }
 
-    /// Returns true if the group has a rename outside the pasts of `heads`.
-    pub fn has_rename_outside(&self, heads: &[EventId]) -> bool {
+    /// Returns true if the group has a rename outside the pasts of `heads`, to `name` if that is set.
+    pub fn has_rename_outside(&self, name: Option<&str>, heads: &[EventId]) -> bool {
+        self.ledger.has_rename_outside(name, &self.merge_head_changes(heads))
+    }
+
+    fn merge_head_changes(&self, heads: &[EventId]) -> Arc<IndexSet> {
         let heads = Vec::from_iter(heads.iter().filter_map(|&id| self.dag.find_index(id)));
-        self.ledger.has_rename_outside(&self.dag.merge_changes(&heads))
+        self.dag.merge_changes(&heads)
     }
 
     /// Lists what a device of `user` should decide about open exclusions at `progress`.

@@ -224,8 +224,10 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn has_rename_outside(&self, past: &IndexSet) -> bool {
-        self.renames.iter().any(|(change, _)| !past.contains(*change))
+    pub(crate) fn has_rename_outside(&self, name: Option<&str>, past: &IndexSet) -> bool {
+        self.renames.iter().any(|(change, new_name)| {
+            !past.contains(*change) && name.is_none_or(|name| name == &**new_name)
+        })
     }
 
     pub(crate) fn get_creator(&self) -> UserId {

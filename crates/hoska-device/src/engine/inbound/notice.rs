@@ -58,9 +58,16 @@ impl Transaction<'_> {
                     self.receive_sibling_secrets(sender, &log, &secrets)?;
                 }
                 Some(NoticeItem::RemovedUser { log, group, user }) if is_linked => {
-                    self.receive_sibling_removal(sender, &log, group, user)?;
+                    self.receive_sibling_removal(sender, &log, group, user, &[])?;
                 }
-                Some(NoticeItem::SiblingSecrets { .. } | NoticeItem::RemovedUser { .. }) => {
+                Some(NoticeItem::RemovedEverywhere { log, user, sealed_groups }) if is_linked => {
+                    self.receive_sibling_removal(sender, &log, None, user, &sealed_groups)?;
+                }
+                Some(
+                    NoticeItem::SiblingSecrets { .. }
+                    | NoticeItem::RemovedUser { .. }
+                    | NoticeItem::RemovedEverywhere { .. },
+                ) => {
                     return Ok(self.gate.hold(ready, link)?);
                 }
                 Some(NoticeItem::Grant { .. }) => {}

@@ -112,6 +112,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
+        // A sibling may have removed one of the users, which only a synced inbox shows.
+        let is_unsynced_creation =
+            self.find_group(topic)?.is_none() && !self.has_current_view(self.memory.get_inbox())?;
         let event_ids = Vec::from_iter(authored.events.iter().map(Envelope::id));
         self.submit_events(authored, needs_sync)?;
         let group = self.get_joined_group(topic)?;
@@ -123,6 +126,9 @@ impl Transaction<'_> {
             self.record_in_recovery_inbox(&group, &contact.log)?;
             let outcome = admission.lookups.get(&inbox.user_id()).copied();
             self.track_unsaved_grant(topic, inbox, outcome)?;
+            if let Some(&head) = event_ids.last() {
+                self.record_own_grant(topic, inbox.user_id(), head)?;
+            }
         }
         let authors = roster.iter().map(|entry| entry.author);
         let unchecked: BTreeMap<_, _> = authors
@@ -133,7 +139,7 @@ impl Transaction<'_> {
             if let Some(&recipient) = unchecked.get(&invitation.topic()) {
                 self.withhold_invitation(topic, recipient, invitation)?;
             }
-            self.submit_invitation(topic, invitation, needs_sync)?;
+            self.submit_invitation(topic, invitation, needs_sync || is_unsynced_creation)?;
         }
         // The events move behind the invitations, so that no relay lists a user whom none can invite.
         event_ids.into_iter().try_for_each(|id| self.resume_uploads(id))?;

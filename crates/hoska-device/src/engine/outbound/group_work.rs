@@ -91,6 +91,7 @@ impl Transaction<'_> {
              OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
              OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
              OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done
+                                                  UNION SELECT topic FROM own_grants WHERE is_removed
                                                   UNION SELECT topic FROM queued_demotions))
              OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
         );

@@ -23,6 +23,10 @@ use crate::{Error, model};
 /// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
 
+/// Only clocks could order the two calls, and a wrong one would admit a removed user.
+const REMOVED_BY_SIBLING: &str = "another of your devices has removed the user, and this device \
+    had not received that when it queued the addition; repeat it only if it is the later decision";
+
 const RENAMED_MEANWHILE: &str =
     "the group was renamed while this rename was queued; repeat it if it is still intended";
 
@@ -122,29 +126,37 @@ impl Transaction<'_> {
     }
 
     /// Lists the group's queued and failed changes for each user, oldest first. It omits the restored
-    /// ones that have been made since.
+    /// ones that have been made or superseded since.
     pub fn describe_queued_changes(
         &mut self,
         topic: Topic,
     ) -> Result<Vec<model::QueuedChange>, Error> {
         let mut changes = Vec::new();
-        for QueueEntry { change, error, .. } in self.list_queued_changes(topic)? {
+        for QueueEntry { change, error, heads, .. } in self.list_queued_changes(topic)? {
             let (contacts, role) = match change {
                 QueuedChange::Grant { mut contacts, role }
                 | QueuedChange::Readmission { mut contacts, role } => {
                     if error.as_deref() == Some(RESTORED) {
                         let group = self.get_joined_group(topic)?;
                         contacts.retain(|contact| {
-                            let member =
-                                group.get_current_view().find_member(contact.log.user_id());
+                            let user = contact.log.user_id();
+                            let member = group.get_current_view().find_member(user);
                             member.is_none_or(|member| member.role < role)
+                                && !group.has_exclusion_outside(user, role, &heads)
                         });
                     }
                     (contacts, Some(role.into()))
                 }
+                QueuedChange::Leave
+                    if error.is_some()
+                        && self.was_removed_since(topic, self.get_user_id()?, &heads)? =>
+                {
+                    continue;
+                }
                 QueuedChange::Leave => (vec![(*self.get_signer()?.contact).clone()], None),
                 QueuedChange::RestoredRemoval { user, name }
-                    if self.is_granted_in(topic, user)? =>
+                    if self.is_granted_in(topic, user)?
+                        && !self.was_removed_since(topic, user, &heads)? =>
                 {
                     changes.push(model::QueuedChange {
                         user_id: user,
@@ -166,6 +178,16 @@ impl Transaction<'_> {
             }));
         }
         Ok(changes)
+    }
+
+    /// Returns true if the group has a removal or leave of `user` outside the pasts of `heads`.
+    pub(super) fn was_removed_since(
+        &mut self,
+        topic: Topic,
+        user: UserId,
+        heads: &[EventId],
+    ) -> Result<bool, Error> {
+        Ok(self.get_joined_group(topic)?.has_exclusion_outside(user, Role::Member, heads))
     }
 
     /// Counts the users in the group's additions and removals that a restore has failed.
@@ -297,7 +319,7 @@ impl Transaction<'_> {
         topic: Topic,
         user: UserId,
     ) -> Result<bool, Error> {
-        self.fail_queued_grants(topic, EXCLUDED_MEANWHILE, |grant| grant.user == user)
+        self.fail_queued_grants(topic, REMOVED_BY_SIBLING, |grant| grant.user == user)
     }
 
     /// Fails the queued grants of users who have been excluded since the call. Returns whether there
@@ -403,7 +425,7 @@ impl Transaction<'_> {
             None => {
                 let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
                 let new_name =
-                    group.has_rename_outside(&heads).then(|| group.get_name().to_owned());
+                    group.has_rename_outside(None, &heads).then(|| group.get_name().to_owned());
                 drop(group);
                 match change {
                     QueuedChange::Rename { name } if new_name.is_some_and(|it| it != name) => {
@@ -434,6 +456,22 @@ impl Transaction<'_> {
                 Some((entry.position, model::QueuedRename { name, error: entry.error }))
             }
             _ => None,
+        }))
+    }
+
+    /// Like [`Self::find_queued_rename`], without a failed rename that has been made since, as by the
+    /// original of a restored store.
+    pub fn describe_queued_rename(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Option<model::QueuedRename>, Error> {
+        let group = self.get_joined_group(topic)?;
+        Ok(self.list_queued_changes(topic)?.into_iter().find_map(|entry| {
+            let QueuedChange::Rename { name } = entry.change else { return None };
+            let is_made =
+                name == group.get_name() || group.has_rename_outside(Some(&name), &entry.heads);
+            (entry.error.is_none() || !is_made)
+                .then_some(model::QueuedRename { name, error: entry.error })
         }))
     }
 

@@ -1,14 +1,18 @@
 //! Removals and demotions that no event can express yet, because the device knows no grant to end.
 //!
 //! A sealed one ends the concurrent grants. These are repeated after a sync to the same effect.
+//! Siblings follow the same order: a removal ends each addition whose device had not received it.
 
 use hoska_group::{DeviceKeys, NoticeItem, UserLog};
-use hoska_wire::Topic;
+use hoska_wire::{EventId, Topic};
 
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, UserId};
+
+/// Bounds a notice. A sibling may repeat the removal in the other groups.
+const MAX_SEALED_GROUP_COUNT: usize = 1024;
 
 impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups. The
@@ -31,7 +35,15 @@ impl Engine {
                     granted_topics.extend(is_granted.then_some(topic));
                 }
             }
-            transaction.send_sibling_removal(None, user_id)?;
+            transaction.send_to_siblings(&NoticeItem::RemovedEverywhere {
+                log: transaction.get_signer()?.contact.log.clone(),
+                user: user_id,
+                sealed_groups: granted_topics
+                    .iter()
+                    .copied()
+                    .take(MAX_SEALED_GROUP_COUNT)
+                    .collect(),
+            })?;
             if transaction.uses_relays()? {
                 let inbox = transaction.memory.get_inbox();
                 for topic in transaction.list_followed_groups()?.into_iter().chain([inbox]) {
@@ -75,7 +87,8 @@ impl Transaction<'_> {
             self.gate.execute(delete, [user.0])?;
             self.queue_removal(topic, user)?;
         }
-        self.send_sibling_removal(Some(topic), user)
+        let log = self.get_signer()?.contact.log.clone();
+        self.send_to_siblings(&NoticeItem::RemovedUser { log, group: Some(topic), user })
     }
 
     pub(super) fn record_removed_invitee(&self, topic: Topic, user: UserId) -> Result<(), Error> {
@@ -83,20 +96,33 @@ impl Transaction<'_> {
         Ok(self.gate.execute(insert, (topic.0, user.0)).map(drop)?)
     }
 
-    fn send_sibling_removal(&mut self, group: Option<Topic>, user: UserId) -> Result<(), Error> {
+    fn send_to_siblings(&mut self, item: &NoticeItem) -> Result<(), Error> {
         let (contact, own_id) = (self.get_signer()?.contact, self.memory.secrets.id());
-        let notice = NoticeItem::RemovedUser { log: contact.log.clone(), group, user }.to_notice();
+        let notice = item.to_notice();
         let mut siblings = contact.log.iter_live_devices().filter(|device| device.id != own_id);
         siblings.try_for_each(|device| self.send_notice(&device.keys, &notice))
     }
 
-    /// Fails the queued grants of `user` in `group`, or in all groups, if `sender` is a live sibling.
+    /// Records a sealed grant of `user` whose last event is `head`.
+    pub(super) fn record_own_grant(
+        &self,
+        topic: Topic,
+        user: UserId,
+        head: EventId,
+    ) -> Result<(), Error> {
+        let replace = "REPLACE INTO own_grants VALUES (?, ?, ?, 0)";
+        Ok(self.gate.execute(replace, (user.0, topic.0, head.0)).map(drop)?)
+    }
+
+    /// Ends this device's grants of `user` in `group`, or in all groups, if `sender` is a live sibling.
+    /// A queued grant fails, and a sealed one outside `sealed_groups` gets a removal after a sync.
     pub fn receive_sibling_removal(
         &mut self,
         sender: DeviceKeys,
         log: &UserLog,
         group: Option<Topic>,
         user: UserId,
+        sealed_groups: &[Topic],
     ) -> Result<(), Error> {
         self.merge_own_log(log)?;
         if !self.get_signer()?.contact.log.is_live(sender.derive_id()) {
@@ -106,6 +132,36 @@ impl Transaction<'_> {
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
             if group.is_none_or(|it| it == topic) && self.fail_removed_grants(topic, user)? {
                 self.record_removed_invitee(topic, user)?;
+            }
+        }
+        let query = "SELECT topic FROM own_grants WHERE user = ?";
+        for topic in self.gate.query_all(query, [user.0], |row| row.get(0).map(Topic))? {
+            if group.is_none_or(|it| it == topic)
+                && !sealed_groups.contains(&topic)
+                && user != self.get_user_id()?
+            {
+                let update = "UPDATE own_grants SET is_removed = 1 WHERE user = ? AND topic = ?";
+                self.gate.execute(update, (user.0, topic.0))?;
+                if self.is_live_in(topic)? {
+                    self.memory.groups_with_work.insert(topic);
+                    self.request_fresh_sync(topic);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the users of this device's grants that a sibling's removal has missed.
+    fn run_sibling_removals(&mut self, topic: Topic, is_current: bool) -> Result<(), Error> {
+        let query = "SELECT user, head FROM own_grants WHERE topic = ? AND is_removed";
+        for (user, head) in self.gate.query_all(query, [topic.0], |row| row.try_into())? {
+            let user = UserId(user);
+            // Once a removal has ended the grant, a further one is a decision of its author.
+            let is_removed = !self.was_removed_since(topic, user, &[EventId(head)])?
+                && self.try_remove_member(topic, user)?;
+            if is_removed || is_current {
+                let delete = "DELETE FROM own_grants WHERE user = ? AND topic = ?";
+                self.gate.execute(delete, (user.0, topic.0))?;
             }
         }
         Ok(())
@@ -143,6 +199,7 @@ impl Transaction<'_> {
     /// Returns true if the group has a queued removal or demotion.
     pub fn has_queued_removals(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM queued_removals WHERE topic = ?1 AND NOT is_done
+                     UNION ALL SELECT 1 FROM own_grants WHERE topic = ?1 AND is_removed
                      UNION ALL SELECT 1 FROM queued_demotions WHERE topic = ?1";
         Ok(self.gate.has_row(query, [topic.0])?)
     }
@@ -176,6 +233,7 @@ impl Transaction<'_> {
                 self.cancel_queued_removal(topic, user)?;
             }
         }
+        self.run_sibling_removals(topic, is_current)?;
         self.run_queued_demotions(topic, is_current)
     }
 
@@ -210,6 +268,7 @@ impl Transaction<'_> {
     /// Call it when this user's membership has ended, so that they do not run in a later one.
     pub(super) fn cancel_queued_removals(&mut self, topic: Topic) -> Result<(), Error> {
         self.gate.execute("DELETE FROM queued_demotions WHERE topic = ?", [topic.0])?;
+        self.gate.execute("DELETE FROM own_grants WHERE topic = ? AND is_removed", [topic.0])?;
         let delete = "DELETE FROM queued_removals WHERE topic = ? AND NOT is_done";
         Ok(self.gate.execute(delete, [topic.0]).map(drop)?)
     }

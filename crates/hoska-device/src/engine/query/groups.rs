@@ -78,9 +78,6 @@ impl Engine {
             });
             let blockers = transaction.list_blockers(group_id)?.into_iter();
             let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
-            // The original of a restored store may have made a rename that has failed here.
-            let queued_rename = (transaction.find_queued_rename(group_id)?.map(|(_, it)| it))
-                .filter(|rename| rename.error.is_none() || rename.name != summary.name);
             Ok(GroupDetails {
                 summary,
                 predecessor: group.info().predecessor,
@@ -88,7 +85,7 @@ impl Engine {
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
-                queued_rename,
+                queued_rename: transaction.describe_queued_rename(group_id)?,
                 blocked_by: blocked_by.into_iter().collect(),
             })
         })

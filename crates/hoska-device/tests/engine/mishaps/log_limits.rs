@@ -131,7 +131,10 @@ fn recovery_without_a_lookup_displaces_no_device() {
     let relay = &mut Relay::default();
     let (group, mut alice, mut devices, recovery_key) = fill_devices(relay);
     let mut last = devices.pop().unwrap();
+    save_text(relay, group, &mut last, "saved");
     relay.connect(&mut [&mut Peer::recover("bob", &recovery_key), &mut alice, &mut last]);
+    assert!(has_text(&mut alice, group, "saved"));
+    assert_eq!(alice.get_late_texts(group), NO_TEXTS);
     let is_member = get_membership(&mut last, group) == Membership::Member;
     assert!(is_member || last.get_identity().unwrap().warning.is_some());
     assert!(is_member, "the recovery displaces a device");

@@ -1,6 +1,8 @@
 //! Calls that follow a queued change, or that a catch-up overtakes.
 
+use hoska_device::replica::{LookupOutcome, Replica};
 use hoska_device::text::parse_contacts;
+use hoska_wire::Class;
 
 use super::lost_phones::check_is_excluded;
 use super::*;
@@ -245,4 +247,90 @@ fn admin_cannot_demote_itself_while_its_rename_or_removal_is_queued() {
         relay.connect(&mut [&mut bob]);
         bob.set_role(group, user_id, Role::Member).unwrap();
     }
+}
+
+#[test]
+fn removal_from_all_groups_ends_the_unpublished_grant_of_a_sibling() {
+    for is_creation in [true, false] {
+        let relay = &mut Relay::default();
+        let (mut group, [_, mut phone, mut dana]) = create_admins(relay);
+        let mut laptop = link_device(relay, &mut phone, "laptop");
+        let contacts = vec![dana.get_contact()];
+        match is_creation {
+            true => {
+                group = laptop.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap()
+            }
+            false => laptop.add_members(group, &contacts, Role::Member).unwrap(),
+        }
+        laptop.queue_draft(group, build_message("draft"));
+        phone.remove_user(dana.get_user_id()).unwrap();
+        relay.connect(&mut [&mut phone]);
+        laptop.deliver(relay.envelopes.clone());
+        let mut laptop = laptop.restart("restarted");
+        relay.connect(&mut [&mut laptop, &mut phone]);
+        save_text(relay, group, &mut phone, "secret");
+        dana.deliver(relay.envelopes.clone());
+        assert_eq!(dana.get_texts(group), NO_TEXTS);
+
+        add_member(relay, group, &mut laptop, &mut dana, Role::Member);
+        relay.connect(&mut [&mut laptop, &mut phone, &mut dana]);
+        assert_eq!(get_membership(&mut dana, group), Membership::Member);
+    }
+}
+
+#[test]
+fn sibling_does_not_repeat_a_removal_that_has_ended_its_grant() {
+    for is_group_known in [true, false] {
+        let relay = &mut Relay::default();
+        let (_, [_, mut phone, mut dana]) = create_admins(relay);
+        let mut laptop = link_device(relay, &mut phone, "laptop");
+        let group = create_group(relay, &mut laptop, &mut [&mut dana]);
+        if is_group_known {
+            relay.connect(&mut [&mut phone]);
+        }
+        phone.remove_user(dana.get_user_id()).unwrap();
+        relay.connect(&mut [&mut phone]);
+        add_member(relay, group, &mut phone, &mut dana, Role::Member);
+        if is_group_known {
+            // The notice overtakes the removal.
+            let inbox = laptop.get_inbox();
+            laptop.deliver(
+                relay.envelopes.iter().filter(|it| it.topic() == inbox).cloned().collect(),
+            );
+            laptop.finish_sync(group);
+        }
+        relay.connect(&mut [&mut laptop, &mut phone, &mut dana]);
+        assert_eq!(phone.get_member_names(group), ["bob", "dana"]);
+    }
+}
+
+#[test]
+fn offline_creation_invites_nobody_before_the_inbox_is_synced() {
+    let [mut alice, mut dana] = ["alice", "dana"].map(Peer::create_user);
+    let contacts = vec![dana.get_contact()];
+    let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+    alice.finish_lookups(&[(dana.get_user_id(), LookupOutcome::Complete)].into()).unwrap();
+    let has_invitation = |peer: &mut Peer| {
+        let uploads = peer.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
+        uploads.iter().any(|upload| upload.invited_topic == Some(group))
+    };
+    assert!(!has_invitation(&mut alice));
+    alice.finish_sync(group);
+    assert!(has_invitation(&mut alice));
+}
+
+#[test]
+fn restored_changes_that_were_made_and_reversed_are_not_shown_as_failed() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut dana]) = create_admins(relay);
+    queue_addition(&mut bob, group, &[dana.get_contact()], Role::Member);
+    bob.request_rename(group, "Depot").unwrap();
+    let mut restored = bob.restore_backup("restored");
+    relay.connect(&mut [&mut bob, &mut alice]);
+    alice.remove(group, &mut dana);
+    alice.request_rename(group, "Food").unwrap();
+    relay.connect(&mut [&mut alice, &mut restored]);
+    let details = restored.get_group(group).unwrap();
+    assert_eq!((details.queued_changes, details.queued_rename), (Vec::new(), None));
+    assert_eq!(details.summary.restored_count, 0);
 }

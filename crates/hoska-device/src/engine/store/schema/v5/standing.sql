@@ -1,1 +1,12 @@
 -- Version 5: standing.
+
+-- The last grant of each user that this store has sealed. A sibling's removal ends it unless this
+-- device had that removal's notice first.
+CREATE TABLE own_grants (
+    user       BLOB NOT NULL,
+    topic      BLOB NOT NULL,
+    head       BLOB NOT NULL,     -- the last event of the grant's transaction
+    is_removed INTEGER NOT NULL,  -- set from the notice until the group's next sync
+    PRIMARY KEY (user, topic)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX removed_own_grants ON own_grants (topic) WHERE is_removed;
