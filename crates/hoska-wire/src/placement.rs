@@ -1,6 +1,7 @@
 //! Assigns topics to relays by rendezvous hashing, so that every party computes the same homes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use crate::directory::{Directory, RelayEntry, RelayId};
 use crate::id::Topic;
@@ -41,10 +42,29 @@ pub fn rank_relays(directory: &Directory, partition: Partition) -> Vec<RelayId> 
     relays.into_iter().map(|relay| relay.id).collect()
 }
 
+/// Selects few partitions whose homes together include every relay that is a home of any.
+pub fn list_covering_partitions(directory: &Directory) -> Vec<Partition> {
+    let relays = directory.relays.iter().filter(|relay| !relay.is_draining);
+    let mut uncovered = BTreeSet::from_iter(relays.map(|relay| relay.id));
+    let mut partitions = Vec::new();
+    for min_new_count in (1..=HOME_COUNT).rev() {
+        for partition in 0..PARTITION_COUNT {
+            if uncovered.len() < min_new_count {
+                break;
+            }
+            let homes = rank_relays(directory, partition).into_iter().take(HOME_COUNT);
+            let new_homes = BTreeSet::from_iter(homes.filter(|home| uncovered.contains(home)));
+            if new_homes.len() >= min_new_count {
+                uncovered = &uncovered - &new_homes;
+                partitions.push(partition);
+            }
+        }
+    }
+    partitions
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::signature::PublicKey;
 
@@ -66,6 +86,19 @@ mod tests {
             let ranking = rank_relays(&directory, partition);
             let zones: BTreeSet<u8> = ranking[..HOME_COUNT].iter().map(|id| id.0[0] % 3).collect();
             assert_eq!((ranking.len(), zones.len()), (12, HOME_COUNT));
+        }
+    }
+
+    #[test]
+    fn covering_partitions_have_every_relay_as_a_home() {
+        for (relay_count, zone_count) in [(1, 1), (3, 3), (4, 3), (7, 2), (12, 3)] {
+            let directory = build_directory(relay_count, zone_count);
+            let partitions = list_covering_partitions(&directory);
+            let list_homes =
+                |&partition| rank_relays(&directory, partition).into_iter().take(HOME_COUNT);
+            let homes = BTreeSet::from_iter(partitions.iter().flat_map(list_homes));
+            assert_eq!(homes.len(), usize::from(relay_count));
+            assert_eq!(partitions.len(), homes.len().div_ceil(HOME_COUNT));
         }
     }
 

@@ -79,9 +79,13 @@ impl<'a> Transaction<'a> {
     /// Returns the relays of the current directory, whose receipts alone count.
     pub fn get_listed_relays(&self) -> &BTreeSet<RelayId> {
         self.listed_relays.get_or_init(|| {
-            let relays = self.network.verify_directory().into_iter().flat_map(|it| &it.relays);
+            let relays = self.find_directory().into_iter().flat_map(|it| &it.relays);
             relays.map(|relay| relay.id).collect()
         })
+    }
+
+    pub fn find_directory(&self) -> Option<&hoska_wire::Directory> {
+        self.network.verify_directory().ok()
     }
 
     pub fn has_retention(&self) -> bool {

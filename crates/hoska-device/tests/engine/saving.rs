@@ -4,6 +4,7 @@ use hoska_device::DeletionCursor;
 use hoska_device::model::*;
 use hoska_device::replica::{Replica, Upload, UploadReport};
 use hoska_wire::expiry::Tombstone;
+use hoska_wire::placement::{get_partition, list_covering_partitions};
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Class, Directory, Network, RelayEntry};
 
@@ -136,6 +137,30 @@ fn invitation_is_uploaded_with_its_group() {
     let invitations = uploads.iter().filter(|upload| upload.invited_topic == Some(group));
     let topics = Vec::from_iter(invitations.map(|upload| upload.envelope.topic()));
     assert!(topics.contains(&bob.get_inbox()) && !topics.contains(&group));
+}
+
+#[test]
+fn link_is_saved_through_every_relay_before_a_later_message() {
+    let (mut alice, group) = create_sender();
+    let mut laptop = alice.link_sibling("laptop");
+    let id = alice.queue_draft(group, build_message("text"));
+    alice.finish_sync(group);
+    let uploads = alice.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap().into_iter();
+    let (links, others): (Vec<_>, Vec<_>) =
+        uploads.partition(|upload| upload.invited_topic.is_some_and(|topic| topic != group));
+    let directory = alice.get_network().verify_directory().unwrap().clone();
+    let partitions = links.iter().map(|link| get_partition(&link.invited_topic.unwrap()));
+    assert_eq!(Vec::from_iter(partitions), list_covering_partitions(&directory));
+    laptop.deliver(vec![links[1].envelope.clone()]);
+    assert_eq!(laptop.get_user_id(), alice.get_user_id());
+
+    let positions = others.iter().map(|upload| upload.position).collect();
+    let relays = [1, 2].map(|number| PublicKey([number; 32])).into();
+    alice.record_uploads(&[UploadReport { positions, relays, refusal: None }]).unwrap();
+    report_receipts(&mut alice, Class::Message, 100, &[1, 2]);
+    assert_eq!(alice.get_operation(id).unwrap().state, OperationState::Sealed);
+    report_receipts(&mut alice, Class::Control, 100, &[1, 2]);
+    assert_eq!(alice.get_operation(id).unwrap().state, OperationState::Saved);
 }
 
 /// Returns a sender with a file of which relays with retention have signed for half of the chunks.

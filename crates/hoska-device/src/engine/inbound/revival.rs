@@ -2,9 +2,10 @@
 //! who were removed since. It stays pending until another device of the group has admitted it again.
 
 use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
-use hoska_wire::{Topic, codec};
+use hoska_wire::{EventId, Topic, codec};
 
 use crate::Error;
+use crate::engine::store::damage::parse_intact;
 use crate::engine::store::{decode, query_decoded};
 use crate::engine::transaction::{Facet, Transaction};
 
@@ -47,8 +48,7 @@ impl Transaction<'_> {
             let log: UserLog = decode(&bytes)?;
             // This device, or a member whose removal it cannot open, may have carried the reset.
             if group.lacks_exclusion(own, &log)
-                && (generation <= log.generation()
-                    || self.gate.has_roots(group.id(), Facet::CONTROL_KEY..=Facet::CONTROL_KEY)?)
+                && (generation <= log.generation() || self.has_unopened_key(group)?)
             {
                 return Ok(true);
             }
@@ -63,7 +63,35 @@ impl Transaction<'_> {
         Ok(matches!(&group.get_current_view().members[..], [member]
                 if member.user == own.user && member.log.generation() < generation)
             && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device)
-            && !self.gate.has_roots(group.id(), Facet::CONTROL_KEY..=Facet::CONTROL_KEY)?)
+            && !self.has_unopened_key(group)?)
+    }
+
+    /// Returns true if the device holds a key that it cannot open, other than a damaged copy of an
+    /// applied one. Only the holder of a control key can reproduce its commitment or its ciphertext in
+    /// a valid event, so nobody can make another key count as such a copy.
+    fn has_unopened_key(&mut self, group: &Group) -> Result<bool, Error> {
+        let mut unopened = Vec::new();
+        for id in self.gate.list_facet_roots(group.id(), Facet::CONTROL_KEY)? {
+            let Some(digests) = self.find_key_digests(id)? else { return Ok(true) };
+            unopened.push(digests);
+        }
+        for id in group.list_keys().into_iter().rev() {
+            if unopened.is_empty() {
+                break;
+            }
+            if let Some(applied) = self.find_key_digests(id)? {
+                unopened.retain(|other| other.0 != applied.0 && other.1 != applied.1);
+            }
+        }
+        Ok(!unopened.is_empty())
+    }
+
+    /// Returns the control commitment and the hash of the ciphertext of the stored key event `id`.
+    fn find_key_digests(&self, id: EventId) -> Result<Option<([u8; 32], blake3::Hash)>, Error> {
+        let envelope = self.gate.find_payload(id)?.and_then(|payload| parse_intact(id, payload));
+        Ok(envelope.and_then(|it| {
+            Some((it.key_seal()?.control_commitment, blake3::hash(it.ciphertext())))
+        }))
     }
 
     /// If a reset has excluded this device, sends the control keys of the heads of `group` to the former

@@ -28,6 +28,8 @@ impl Engine {
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
             transaction.publish_revocations(&log)?;
             transaction.publish_log(log)?;
+            let contact = (*transaction.get_signer()?.contact).clone();
+            transaction.send_link_notice(&keys, &Notice::Link { token, contact })?;
             for topic in transaction.list_live_groups()? {
                 if transaction.delegate_log_delivery(topic)? {
                     continue;
@@ -40,8 +42,6 @@ impl Engine {
                     transaction.update_invitee_inboxes(topic)?;
                 }
             }
-            let contact = (*transaction.get_signer()?.contact).clone();
-            transaction.send_notice(&keys, &Notice::Link { token, contact })?;
             transaction.record_link_date(device_id)?;
             transaction.share_dismissals(&keys)?;
             Ok(device_id)

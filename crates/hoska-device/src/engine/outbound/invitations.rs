@@ -6,14 +6,36 @@
 
 use std::collections::BTreeSet;
 
-use hoska_group::Authored;
+use hoska_group::{Authored, DeviceKeys, Notice, seal_notice};
+use hoska_wire::placement::list_covering_partitions;
 use hoska_wire::{Envelope, EventId, Seal, Topic};
 
 use crate::Error;
+use crate::engine::store::saving::get_link_topic;
 use crate::engine::transaction::Transaction;
 use crate::replica::UploadPosition;
 
 impl Transaction<'_> {
+    /// Sends a link to `recipient` through every relay. A new device needs it for each message of each
+    /// present or later group, and any relay can be the only one that survives with such a message.
+    pub(super) fn send_link_notice(
+        &mut self,
+        recipient: &DeviceKeys,
+        notice: &Notice,
+    ) -> Result<(), Error> {
+        let partitions = self.find_directory().map(list_covering_partitions).unwrap_or_default();
+        if partitions.is_empty() {
+            return self.send_notice(recipient, notice);
+        }
+        for partition in partitions {
+            let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
+            let envelope = seal_notice(secrets, recipient, notice, rng)?;
+            self.queue_invitation_upload(get_link_topic(partition), &envelope)?;
+            self.store_own_notice(&envelope)?;
+        }
+        Ok(())
+    }
+
     /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists
     /// and is not synced, and `authored` admits a device or follows a queued admission.
     pub(super) fn needs_sync_to_invite(&mut self, authored: &Authored) -> Result<bool, Error> {

@@ -17,7 +17,7 @@ pub(super) mod reserve;
 mod retention;
 mod revocations;
 pub(super) mod row_cache;
-mod saving;
+pub mod saving;
 mod schema;
 pub mod sqlite;
 mod unverified_imports;

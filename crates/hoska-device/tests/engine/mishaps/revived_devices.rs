@@ -187,3 +187,23 @@ fn revived_device_that_is_told_of_its_removal_authors_nothing() {
     assert_eq!(get_membership(&mut laptop, group), Membership::Removed);
     assert!(laptop.remove_member(group, carol.get_user_id(), None).is_err());
 }
+
+#[test]
+fn damaged_copy_of_a_key_does_not_keep_a_revived_device_pending() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    let key = relay.envelopes.iter().find(|it| it.key_seal().is_some()).unwrap().clone();
+    // The ephemeral key, the control commitment and the ciphertext.
+    for offset in [40, 80, key.header_bytes().len() + 8] {
+        let mut bytes = key.bytes().to_vec();
+        bytes[offset] ^= 1;
+        relay.store(hoska_wire::Envelope::parse(bytes.into()).unwrap());
+    }
+    phone.revoke_device(laptop.get_device_id()).unwrap();
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob, &mut phone]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+}
