@@ -36,7 +36,14 @@ the topic with a group's control events. Devices may not read it, because it nam
 
 **Cost.** The group's holders store each invitation twice, and `stored_events` counts both. A stand-in copies the invitations of the whole partition.
 
-**Limit.** A stand-in that reaches no home gets the control events from a member, and members do not have the invitations of others. A courier does not know an invitation's group, and
+## Stand-ins that reach no home
+
+Such a stand-in gets the control events from a member, and members do not have the invitations of others. The edge therefore sends each invitation to every stand-in that is up, without waiting for receipts.
+Inviting all silent members again instead would put up to 690 notices ahead of the first message of an outage.
+
+**Cost.** Every relay stores every invitation. That was not measured at the fleet's size.
+
+**Limit.** A stand-in that was down, full or not yet installed misses that copy. A courier does not know an invitation's group, and
 earlier releases did not name it. A returning home also signs before its first scan has ended. The loss then takes the inviting device and every disk that has the invitation.
 Refusing to sign in those cases would stop all saving on a side without a home. Closing it needs the invitations inside the grant, which changes the event format.
 

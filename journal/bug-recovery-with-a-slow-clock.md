@@ -1,6 +1,6 @@
 # A device that recovers with a slow clock starts as revoked
 
-Rows N62 and K9, rank 2. Status: fixed where `init` reaches a relay; otherwise the user is told.
+Rows N62 and K9, rank 2. Status: fixed where the recovery reaches a relay; otherwise the user is told.
 
 **Found by** an independent tester (a model) of membership.
 
@@ -17,7 +17,7 @@ Repeating the recovery after a lookup would readmit the lost device in the secon
 
 **Fix.** `hoska init --recover` looks up the user's resets with a temporary store, while the owner is present, and dates the recovery after them. That separates the two histories.
 
-Without a relay, and in the bindings, the device still starts as revoked. `warning` in its identity then names the clocks, and `me`, `status`, `devices list` and the web client show it.
+The bindings' `recover_user` does the same. Without a relay, the device still starts as revoked. `warning` in its identity then names the clocks, and `me`, `status`, `devices list` and the web client show it.
 
 **An offline reset (K9)** has the same two histories: it followed another reset or recovery whose clock was fast, or it preceded one that answered this device's loss. Repeating it would let a lost device exclude its owner's
 new one (`device_that_is_recovered_after_an_offline_reset_stays_a_member`). So it still loses, but no longer silently: `warning` lists the devices that it has not excluded, until they are revoked or the user resets again.

@@ -23,4 +23,5 @@ pub use error::{Error, ErrorCategory};
 pub use hoska_group::UserLog;
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,
+    look_up_recovered_user,
 };

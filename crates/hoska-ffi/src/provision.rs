@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use hoska_device::text::is_blank;
-use hoska_device::{Engine, Environment};
+use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
 use hoska_wire::Network;
 
 use crate::error::HoskaError;
@@ -25,7 +25,8 @@ fn create_unlinked_device(directory: &str, network: &str) -> Result<(), HoskaErr
 }
 
 /// Creates a store with a new device of the user that owns `recovery_key`. With the user's
-/// `previous_contact`, a stolen device that is revoked there cannot revoke the new one.
+/// `previous_contact`, a stolen device that is revoked there cannot revoke the new one. It waits up to
+/// five seconds for relays to show the user's devices and resets.
 #[uniffi::export(default(previous_contact = None))]
 fn recover_user(
     directory: &str,
@@ -35,16 +36,18 @@ fn recover_user(
     previous_contact: Option<String>,
 ) -> Result<(), HoskaError> {
     check_name(name)?;
-    let (directory, network) = (Path::new(directory), parse_network(network)?);
-    Engine::recover_user(
-        directory,
+    let (network, store) = (parse_network(network)?, StagedStore::create(Path::new(directory))?);
+    let known_log = look_up_recovered_user::<HoskaError>(&store, network.clone(), recovery_key)?;
+    let engine = Engine::recover_checked_user(
+        store.path(),
         network,
         name,
         recovery_key,
         previous_contact.as_deref(),
+        known_log.as_ref(),
         Environment::default(),
     )?;
-    Ok(())
+    Ok(store.commit(engine)?)
 }
 
 /// Gives the closed store in `directory` the credential and the relays of a new network file.

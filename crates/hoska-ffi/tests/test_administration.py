@@ -39,3 +39,22 @@ class AdministrationTest(NetworkTestCase):
         amina = self.create_device("Amina", offline=True)
         with self.assertRaisesRegex(HoskaError.InvalidArgument, "recovery_key"):
             await amina.reset_devices("not a key")
+
+    async def test_recovery_at_the_device_limit_displaces_no_device(self) -> None:
+        recovery_key = hoska.create_user(str(self.root / "phone"), self.network, "Amina")
+        phone = self.open_device("phone")
+        for name in map(str, range(23)):
+            hoska.create_unlinked_device(str(self.root / name), self.network)
+            request = (await self.open_device(name, offline=True).get_identity()).link_request
+            assert request is not None
+            await phone.link_device(request)
+
+        async def is_saved() -> bool:
+            return (await phone.get_status()).unsaved == 0
+
+        await wait_until(is_saved)
+        hoska.recover_user(str(self.root / "recovered"), self.network, "Amina", recovery_key)
+        identity = await self.open_device("recovered", offline=True).get_identity()
+        # The 24 lowest IDs are live.
+        device_ids = [device.device_id for device in await phone.list_devices()]
+        self.assertGreater(identity.device_id, max(device_ids))

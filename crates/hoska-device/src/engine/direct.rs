@@ -83,7 +83,9 @@ impl Transaction<'_> {
         }
         let query = "SELECT topic FROM groups WHERE is_direct AND (last_epoch IS NULL OR is_pending) ORDER BY topic";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            if self.get_joined_group(topic)?.get_current_view().find_member(peer).is_some() {
+            if self.get_joined_group(topic)?.get_current_view().find_member(peer).is_some()
+                && !self.has_queued_leave(topic)?
+            {
                 return Ok(Some(topic));
             }
         }

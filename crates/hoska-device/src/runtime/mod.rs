@@ -6,6 +6,7 @@ mod delayed_replies;
 mod discovery;
 mod lan;
 mod progress;
+mod recovery;
 mod sockets;
 mod storage;
 mod sync_check;
@@ -20,6 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
+pub use self::recovery::look_up_recovered_user;
 use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
 use self::writer::{Command, Reply, Writer};
 use crate::engine::backup::write_backup;

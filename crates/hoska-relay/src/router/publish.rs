@@ -113,11 +113,15 @@ impl Router {
     }
 
     /// Sends invitations to the holders that deliver them. Their receipts are ignored, and the
-    /// holders of the group offer them what they miss.
+    /// holders of the group offer them what they miss. The group's stand-ins get them too, because one
+    /// that later reaches no home obtains only the control events, from members.
     fn copy_to_inbox_holders(&mut self, request: &DevicePublish, now: Time) {
         let DevicePublish { topic, partition, class, is_repair, .. } = *request;
         let route = &self.routes[usize::from(partition)];
-        let peers = self.get_route(&topic).iter_peers();
+        let inbox_route = self.get_route(&topic);
+        let stand_ins = request.is_invitation.then(|| self.iter_stand_ins(partition));
+        let stand_ins = stand_ins.into_iter().flatten().filter(|&peer| !inbox_route.contains(peer));
+        let peers = inbox_route.iter_peers().chain(stand_ins);
         let peers: Vec<Peer> =
             peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
         if !peers.is_empty() {

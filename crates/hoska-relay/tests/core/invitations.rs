@@ -35,13 +35,16 @@ fn save_invitation(cluster: &mut Cluster, edge: RelayIndex, group: &Group) -> En
     invitation
 }
 
-/// Saves an invitation of a group whose first stand-in is no home of the inbox. Also returns the
-/// group's homes and stand-ins.
+/// Saves an invitation of a group whose first stand-in is down and no home of the inbox. Also returns
+/// the group's homes and stand-ins.
 fn start_with_uninvolved_stand_in() -> (Cluster, Group, Envelope, Vec<RelayIndex>) {
     let mut cluster = Cluster::start(8);
     let group = cluster.create_group(1);
-    let invitation = save_invitation(&mut cluster, 0, &group);
     let ranking = cluster.rank_relays(group.topic);
+    cluster.kill_relay(ranking[3]);
+    let invitation = save_invitation(&mut cluster, ranking[0], &group);
+    cluster.restart_relay(ranking[3]);
+    cluster.run_seconds(10);
     assert!(!cluster.rank_relays(invitation.topic())[..3].contains(&ranking[3]));
     (cluster, group, invitation, ranking)
 }
@@ -125,16 +128,30 @@ fn stand_in_that_reaches_a_home_obtains_the_invitation() {
     check_survival(&mut cluster, ranking[3], &invitation);
 }
 
-/// Members have no invitations to upload with the control events. See the README's known issues.
+/// Members have no invitations to upload with the control events.
+#[test]
+fn stand_in_that_reaches_no_home_obtains_the_invitation() {
+    let mut cluster = Cluster::start(8);
+    let group = cluster.create_group(1);
+    let invitation = save_invitation(&mut cluster, 0, &group);
+    check_survival_without_homes(cluster, &group, &invitation);
+}
+
+/// See the README's known issues.
 #[test]
 #[should_panic(expected = "the invitation is lost")]
-fn stand_in_that_reaches_no_home_obtains_the_invitation() {
-    let (mut cluster, group, invitation, ranking) = start_with_uninvolved_stand_in();
+fn stand_in_that_was_down_and_reaches_no_home_obtains_the_invitation() {
+    let (cluster, group, invitation, _) = start_with_uninvolved_stand_in();
+    check_survival_without_homes(cluster, &group, &invitation);
+}
+
+fn check_survival_without_homes(mut cluster: Cluster, group: &Group, invitation: &Envelope) {
+    let ranking = cluster.rank_relays(group.topic);
     ranking[..3].iter().for_each(|&index| cluster.kill_relay(index));
     cluster.run_seconds(3);
     cluster.save_events(ranking[3], &group.control_events);
     assert!(cluster.save_events(ranking[3], &[group.create_message()]).contains(&ranking[3]));
-    check_survival(&mut cluster, ranking[3], &invitation);
+    check_survival(&mut cluster, ranking[3], invitation);
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! `hoska init`, `hoska set-network` and `hoska me`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use clap::{ArgGroup, Args};
 use hoska::Error;
 use hoska::arguments::parse_name;
-use hoska::server::build_runtime;
 use hoska_device::model::Identity;
-use hoska_device::{Device, DeviceOptions, Engine, Environment, StagedStore, UserLog};
+use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
 use hoska_wire::Network;
 use serde::Serialize;
 use serde_json::json;
@@ -75,7 +74,8 @@ impl InitCommand {
             Some(name) if self.recover => {
                 let recovery_key = read_recovery_key(output)?;
                 let contact = self.previous_contact.as_deref();
-                let known_log = look_up_user_log(directory, network.clone(), &recovery_key)?;
+                let known_log =
+                    look_up_recovered_user::<Error>(&store, network.clone(), &recovery_key)?;
                 let engine = Engine::recover_checked_user(
                     directory,
                     network,
@@ -114,24 +114,6 @@ impl InitCommand {
         });
         Ok(())
     }
-}
-
-/// Returns the user's log as relays show it within five seconds. The user is present now, so its resets
-/// precede this recovery whatever the clocks say.
-fn look_up_user_log(
-    parent_directory: &Path,
-    network: Network,
-    recovery_key: &str,
-) -> Result<Option<UserLog>, Error> {
-    let directory = tempfile::tempdir_in(parent_directory)?;
-    let engine = Engine::create_unlinked(directory.path(), network, Environment::default())?;
-    let device = Device::start(engine, DeviceOptions::default())?;
-    let log = build_runtime()?.block_on(async {
-        let result = device.look_up_user_log(recovery_key.to_owned()).await;
-        device.shutdown().await;
-        result
-    })?;
-    Ok(log)
 }
 
 impl SetNetworkCommand {

@@ -113,8 +113,9 @@ impl Transaction<'_> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
         // A sibling may have removed one of the users, which only a synced inbox shows.
-        let is_unsynced_creation =
-            self.find_group(topic)?.is_none() && !self.has_current_view(self.memory.get_inbox())?;
+        let is_unsynced_creation = self.find_group(topic)?.is_none()
+            && self.get_signer()?.contact.log.iter_live_devices().count() > 1
+            && !self.has_current_view(self.memory.get_inbox())?;
         let event_ids = Vec::from_iter(authored.events.iter().map(Envelope::id));
         self.submit_events(authored, needs_sync)?;
         let group = self.get_joined_group(topic)?;

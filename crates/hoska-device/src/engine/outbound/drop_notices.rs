@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hoska_group::{DroppedUser, Group, Notice, Request, UserId, UserLog};
+use hoska_group::{DroppedUser, Group, LinkedDevice, Notice, Request, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::Error;
@@ -65,11 +65,7 @@ impl Transaction<'_> {
         let dropped = group.find_dropped_user(requester.user);
         let missed_id = request.ids.iter().find(|&&id| group.is_in_frontier(id));
         let causes = dropped.iter().flat_map(|user| user.causes.first()).chain(missed_id);
-        let log = group.get_user_log(requester.user);
-        let device = log
-            .as_ref()
-            .and_then(|log| log.iter_live_devices().find(|device| device.id == requester.device));
-        let Some(device) = device else { return Ok(()) };
+        let Some(device) = find_requester(group, request) else { return Ok(()) };
         let now = (self.memory.environment.clock)();
         for &cause in causes {
             if self.memory.answer_log.record_answer(now, (requester, cause, false)) {
@@ -119,7 +115,6 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// A device that is newer than its user's removal is only in the request's introduction.
     fn report_removal_to_requester(
         &mut self,
         group: &Group,
@@ -127,15 +122,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let requester = request.requester;
         let report = group.build_removal_report(requester.user).filter(|report| !report.is_void);
-        let Some((report, mut log)) = report.zip(group.get_user_log(requester.user)) else {
-            return Ok(());
-        };
-        if let Some(introduction) = group.open_introduction(&request.introduction) {
-            // An error, as for another user's log, leaves `log` unchanged.
-            let _ = log.merge(&introduction);
-        }
+        let Some(report) = report else { return Ok(()) };
         let now = (self.memory.environment.clock)();
-        if let Some(device) = log.iter_live_devices().find(|device| device.id == requester.device)
+        if let Some(device) = find_requester(group, request)
             && self.memory.answer_log.record_answer(now, (requester, report.head, true))
         {
             self.send_notice(&device.keys, &Notice::Removal(report))?;
@@ -227,4 +216,15 @@ impl Transaction<'_> {
         let notice = Notice::Dropped { group: topic, cause };
         log.iter_live_devices().try_for_each(|device| self.send_notice(&device.keys, &notice))
     }
+}
+
+/// Returns the requester if it is a live device of its user. One that is newer than its user's
+/// exclusion is only in the request's introduction.
+fn find_requester(group: &Group, request: &Request) -> Option<LinkedDevice> {
+    let mut log = group.get_user_log(request.requester.user)?;
+    if let Some(introduction) = group.open_introduction(&request.introduction) {
+        // An error, as for another user's log, leaves `log` unchanged.
+        let _ = log.merge(&introduction);
+    }
+    log.iter_live_devices().find(|device| device.id == request.requester.device).copied()
 }

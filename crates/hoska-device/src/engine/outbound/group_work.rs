@@ -120,10 +120,11 @@ impl Transaction<'_> {
                 self.cancel_queued_removals(topic)?;
             }
         }
-        // A member can leave a closed group.
+        // A member can leave a closed group, and a direct conversation that the other user has left.
         let update = "UPDATE queued_changes SET error = ?1 WHERE topic = ?2 AND error IS NULL
                       AND NOT (change = ?3 AND ?4)";
-        let can_leave = self.is_closed(topic)? && self.is_live_in(topic)?;
+        let can_leave = self.is_live_in(topic)?
+            && (self.is_closed(topic)? || self.find_missing_peer_refusal(topic)?.is_some());
         self.gate
             .execute(update, (cause, topic.0, codec::encode(&QueuedChange::Leave), can_leave))?;
         self.update_invitee_inboxes(topic)

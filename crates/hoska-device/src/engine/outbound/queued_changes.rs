@@ -481,7 +481,7 @@ impl Transaction<'_> {
         self.delete_queued_change(position).map(|()| true)
     }
 
-    pub(super) fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {
+    pub fn has_queued_leave(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND change = ? AND error IS NULL";
         Ok(self.gate.has_row(query, (topic.0, codec::encode(&QueuedChange::Leave)))?)
     }

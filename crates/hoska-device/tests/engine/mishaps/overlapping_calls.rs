@@ -307,6 +307,7 @@ fn sibling_does_not_repeat_a_removal_that_has_ended_its_grant() {
 #[test]
 fn offline_creation_invites_nobody_before_the_inbox_is_synced() {
     let [mut alice, mut dana] = ["alice", "dana"].map(Peer::create_user);
+    alice.link_sibling("phone");
     let contacts = vec![dana.get_contact()];
     let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
     alice.finish_lookups(&[(dana.get_user_id(), LookupOutcome::Complete)].into()).unwrap();
@@ -333,4 +334,22 @@ fn restored_changes_that_were_made_and_reversed_are_not_shown_as_failed() {
     let details = restored.get_group(group).unwrap();
     assert_eq!((details.queued_changes, details.queued_rename), (Vec::new(), None));
     assert_eq!(details.summary.restored_count, 0);
+}
+
+#[test]
+fn queued_leave_of_a_direct_conversation_is_made_after_the_other_user_has_left() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let new_group =
+        NewGroup { direct: true, contacts: vec![bob.get_contact()], ..NewGroup::default() };
+    let group = alice.create_group(&new_group).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    let id = alice.queue_draft(group, build_message("last"));
+    leave_group(&mut alice, group);
+    let admission = alice.prepare_group(&new_group).unwrap();
+    let reused_group = alice.reuse_direct_group(&new_group, &admission).unwrap();
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob, &mut alice]);
+    assert_eq!(alice.get_operation(id).unwrap().state, OperationState::Failed);
+    assert_eq!((get_membership(&mut alice, group), reused_group), (Membership::Removed, None));
 }

@@ -287,3 +287,25 @@ fn pending_device_reuses_the_direct_conversation_that_it_lists() {
     let admission = laptop.prepare_group(&direct).unwrap();
     assert_eq!(laptop.reuse_direct_group(&direct, &admission).unwrap(), Some(group));
 }
+
+#[test]
+fn recovered_device_of_a_dropped_user_is_told_of_the_drop() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("carol");
+    let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    add_member(relay, group, &mut alice, &mut bob, Role::Member);
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+    admin.add_members(group, &[phone.get_contact()], Role::Member).unwrap();
+    admin.export().into_iter().for_each(|envelope| relay.store(envelope));
+    let mut recovered = Peer::recover("carol", &recovery_key);
+    relay.connect(&mut [&mut alice, &mut recovered]);
+    assert_eq!(get_membership(&mut recovered, group), Membership::Dropped);
+
+    save_text(relay, group, &mut recovered, "queued");
+    alice.readmit_users(group, &[phone.get_user_id()]).unwrap();
+    relay.connect(&mut [&mut alice, &mut recovered]);
+    assert_eq!(alice.get_texts(group), ["queued"]);
+}

@@ -1,0 +1,28 @@
+//! The lookup that precedes a recovery.
+
+use hoska_group::UserLog;
+use hoska_wire::Network;
+
+use super::{Device, DeviceOptions, StartError};
+use crate::{Engine, Environment, Error, StagedStore};
+
+/// Returns the log of the user of `recovery_key` as relays show it within five seconds, for
+/// [`Engine::recover_checked_user`]. The user is present now, so its resets precede the recovery
+/// whatever the clocks say. It blocks, and uses a temporary device inside `store`.
+pub fn look_up_recovered_user<E: From<Error> + From<StartError>>(
+    store: &StagedStore,
+    network: Network,
+    recovery_key: &str,
+) -> Result<Option<UserLog>, E> {
+    let convert_error = |source| Error::from_io(store.path(), source);
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().build().map_err(StartError::Thread)?;
+    let directory = tempfile::tempdir_in(store.path()).map_err(convert_error)?;
+    let engine = Engine::create_unlinked(directory.path(), network, Environment::default())?;
+    let device = Device::start(engine, DeviceOptions::default())?;
+    Ok(runtime.block_on(async {
+        let result = device.look_up_user_log(recovery_key.to_owned()).await;
+        device.shutdown().await;
+        result
+    })?)
+}
