@@ -7,7 +7,6 @@ use hoska::Error;
 use hoska::arguments::parse_name;
 use hoska_device::model::Identity;
 use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
-use hoska_wire::Network;
 use serde::Serialize;
 use serde_json::json;
 
