@@ -434,6 +434,20 @@ fn import_overtakes_every_backlog_of_a_lower_class() {
 }
 
 #[test]
+fn parents_of_urgent_replies_overtake_an_imported_backlog() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let member = world.add_sender(&history);
+    let gateway = world.add_member(LinkProfile::SLOW, &history);
+    let backlog = history.add_messages(400);
+    world.get_replica(gateway).import_events(&backlog);
+    world.run_for(Duration::from_secs(2));
+    let parents = backlog[395..].iter().map(|parent| Some(parent.id()));
+    let replies = Vec::from_iter(parents.map(|id| history.add_message(Class::Urgent, id)));
+    world.get_replica(gateway).queue_uploads(&replies);
+    world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&replies));
+}
+
+#[test]
 fn import_overtakes_an_own_file_which_is_uploaded_once() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let member = world.add_sender(&history);

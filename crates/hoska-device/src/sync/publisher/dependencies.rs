@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::batch::{Batch, BatchKey};
+use super::batch::{Batch, BatchKey, Lane};
 use super::{MAX_BATCH_COUNT, Publisher};
 use crate::Error;
 use crate::replica::Replica;
@@ -29,8 +29,8 @@ impl Publisher {
         let Some(bucket) = header.map(|it| (it.class, topic, it.epoch)) else { return Ok(()) };
         let ancestor_count = count_ancestors(key.depth.unsigned_abs(), !batch.receipts.is_empty());
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
-        let mut envelopes = self.load_unbatched(replica, topic, missing_ids)?;
-        self.add_ancestors(replica, topic, &mut envelopes, ancestor_count)?;
+        let mut envelopes = self.load_dependencies(replica, topic, key.lane, missing_ids)?;
+        self.add_ancestors(replica, topic, key.lane, &mut envelopes, ancestor_count)?;
         self.insert_batches(topic, key.lane, key.depth - 1, relay, envelopes);
 
         // The ancestors that are supplied for an own event count as repairs too.
@@ -64,6 +64,28 @@ impl Publisher {
         Ok(())
     }
 
+    /// Loads those of `ids` that are in no batch, or in an unsent repair of a lane after `lane`.
+    fn load_dependencies(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        lane: Lane,
+        ids: &[EventId],
+    ) -> Result<Vec<Envelope>, Error> {
+        let is_unsent_repair = |batch: &Batch| {
+            batch.topic == topic && batch.is_repair() && batch.state.get_attempt().is_none()
+        };
+        let selected_ids = BTreeSet::from_iter(ids);
+        for id in ids {
+            if let Some(key) = self.table.find_key(id).filter(|key| key.lane > lane)
+                && self.table.get(key).is_some_and(is_unsent_repair)
+            {
+                self.table.split_off(key, |id| selected_ids.contains(id));
+            }
+        }
+        self.load_unbatched(replica, topic, ids)
+    }
+
     /// A device lacks the parent of a message that it may not read. If relays have deleted that too,
     /// only another member can supply it.
     fn request_absent_parents(
@@ -89,6 +111,7 @@ impl Publisher {
         &mut self,
         replica: &mut impl Replica,
         topic: Topic,
+        lane: Lane,
         envelopes: &mut Vec<Envelope>,
         ancestor_count: usize,
     ) -> Result<(), Error> {
@@ -100,7 +123,7 @@ impl Publisher {
         {
             let ids = envelope.header().iter_dependencies().filter(|id| seen_ids.insert(*id));
             let ids: Vec<_> = ids.collect();
-            envelopes.extend(self.load_unbatched(replica, topic, &ids)?);
+            envelopes.extend(self.load_dependencies(replica, topic, lane, &ids)?);
             index += 1;
         }
         Ok(())

@@ -173,6 +173,10 @@ impl BatchTable {
         self.event_keys.contains_key(id)
     }
 
+    pub fn find_key(&self, id: &EventId) -> Option<BatchKey> {
+        self.event_keys.get(id).copied()
+    }
+
     pub fn find_batch(&self, id: &EventId) -> Option<&Batch> {
         self.batches.get(self.event_keys.get(id)?)
     }
