@@ -98,7 +98,12 @@ impl Confirmations {
 
     /// Forgets the rounds of messages, because the device may lack some of the epochs it can read.
     pub fn reset_messages(&mut self, replica: &mut impl Replica, topic: Topic) {
-        SYNCED_CLASSES[1..].iter().for_each(|class| _ = self.confirmed.remove(&(topic, *class)));
+        SYNCED_CLASSES[1..].iter().for_each(|class| self.reset_class(replica, topic, *class));
+    }
+
+    /// Forgets the rounds of `class`. The caller must restart them.
+    pub fn reset_class(&mut self, replica: &mut impl Replica, topic: Topic, class: Class) {
+        self.confirmed.remove(&(topic, class));
         replica.set_history_confirmed(topic, false);
     }
 

@@ -175,6 +175,9 @@ fn full_store_stays_synced_and_retries_its_messages_with_backoff() {
 
     world.get_replica(device).is_disk_full = false;
     world.wait_for_history(device, &history, PROMISE);
+    world.run_until(PROMISE, |world| {
+        world.devices[device].replica.confirmed_topics.contains(&history.topic)
+    });
 }
 
 #[test]

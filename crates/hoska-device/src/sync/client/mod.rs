@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
-use hoska_wire::{Envelope, SignedDirectory, Topic};
+use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -313,7 +313,7 @@ impl Client {
         self.reconciler.suspend_messages(now + delay);
         self.subscriptions
             .iter_subscribed()
-            .for_each(|topic| self.confirmations.reset_messages(replica, topic));
+            .for_each(|topic| self.confirmations.reset_class(replica, topic, Class::Message));
         Ok(())
     }
 
