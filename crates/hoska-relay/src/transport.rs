@@ -25,7 +25,10 @@ pub(crate) async fn connect_to_relay(
     let socket = timeout(handshake_timeout, tcp::connect(&relay.address)).await??;
     let connector =
         TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
-    timeout(handshake_timeout, connector.connect(tls::get_server_name(), socket)).await?
+    let stream =
+        timeout(handshake_timeout, connector.connect(tls::get_server_name(), socket)).await??;
+    tcp::record_handshake(&relay.address);
+    Ok(stream)
 }
 
 pub(crate) async fn write_frame(

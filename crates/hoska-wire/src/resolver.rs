@@ -12,7 +12,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
-const MAX_HOST_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+pub(crate) const MAX_HOST_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 static HOSTS: LazyLock<Mutex<LruCache<String, Arc<Host>>>> =
     LazyLock::new(|| Mutex::new(LruCache::sparse(MAX_HOST_COUNT)));

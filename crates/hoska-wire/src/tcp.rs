@@ -3,26 +3,85 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use lru::LruCache;
+use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::resolver::MAX_HOST_COUNT;
 pub use crate::resolver::resolve_address;
 
 /// The Connection Attempt Delay of RFC 8305, section 5.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
+static FAMILY_HISTORY: LazyLock<Mutex<FamilyHistory>> =
+    LazyLock::new(|| Mutex::new(FamilyHistory::new()));
+
+/// Avoids an address family that passes TCP's handshake and nothing else, as with a broken MTU.
+struct FamilyHistory {
+    /// The latest connection to each host that has both families.
+    connections: LruCache<String, FamilyOutcome>,
+    /// The latest of any host. It stands in for those without one, because the fault is usually local.
+    last_outcome: Option<FamilyOutcome>,
+}
+
+#[derive(Clone, Copy)]
+struct FamilyOutcome {
+    is_ipv6: bool,
+    has_handshake: bool,
+}
+
+impl FamilyHistory {
+    fn new() -> Self {
+        Self { connections: LruCache::sparse(MAX_HOST_COUNT), last_outcome: None }
+    }
+
+    /// Returns whether to try IPv6 first, or `None` for the resolver's order.
+    fn select_ipv6(&self, address: &str) -> Option<bool> {
+        let outcome = self.connections.peek(address).copied().or(self.last_outcome)?;
+        Some(outcome.is_ipv6 == outcome.has_handshake)
+    }
+
+    fn record_connection(&mut self, address: &str, is_ipv6: bool) {
+        let outcome = FamilyOutcome { is_ipv6, has_handshake: false };
+        self.connections.put(address.to_owned(), outcome);
+        self.last_outcome = Some(outcome);
+    }
+
+    fn record_handshake(&mut self, address: &str) {
+        if let Some(outcome) = self.connections.get_mut(address) {
+            outcome.has_handshake = true;
+            self.last_outcome = Some(*outcome);
+        }
+    }
+}
+
 /// Connects to `address`, which has the form `host:port`, and disables Nagle's algorithm.
 ///
 /// The host's addresses are raced as in RFC 8305, so one that drops packets costs 250 ms.
+/// Until [`record_handshake`], the next call starts with the other address family.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let addresses = interleave_families(resolve_address(address).await?);
-    let stream = race_attempts(addresses, TcpStream::connect).await?;
+    let mut addresses = resolve_address(address).await?;
+    let is_dual_stack = addresses.iter().any(|it| it.is_ipv6() != addresses[0].is_ipv6());
+    if let Some(is_ipv6) = FAMILY_HISTORY.lock().select_ipv6(address) {
+        addresses.sort_by_key(|it| it.is_ipv6() != is_ipv6);
+    }
+    let stream = race_attempts(interleave_families(addresses), TcpStream::connect).await?;
+    if is_dual_stack {
+        FAMILY_HISTORY.lock().record_connection(address, stream.peer_addr()?.is_ipv6());
+    }
     stream.set_nodelay(true)?;
     Ok(stream)
+}
+
+/// Records that a TLS handshake has completed on the latest connection to `address`.
+pub fn record_handshake(address: &str) {
+    FAMILY_HISTORY.lock().record_handshake(address);
 }
 
 /// Listens on `address`. An unspecified address of either family means every interface in both,
@@ -128,6 +187,18 @@ mod tests {
     async fn error_is_returned_after_every_attempt_has_failed() {
         let (result, _) = race_families(REFUSES, REFUSES).await;
         assert_eq!(result.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[test]
+    fn family_changes_until_a_handshake_completes() {
+        let mut history = FamilyHistory::new();
+        assert_eq!(history.select_ipv6("a:1"), None);
+        history.record_connection("a:1", true);
+        assert_eq!(["a:1", "b:1"].map(|it| history.select_ipv6(it)), [Some(false); 2]);
+        history.record_connection("a:1", false);
+        history.record_handshake("a:1");
+        history.record_connection("b:1", false);
+        assert_eq!(["a:1", "b:1"].map(|it| history.select_ipv6(it)), [Some(false), Some(true)]);
     }
 
     #[tokio::test]

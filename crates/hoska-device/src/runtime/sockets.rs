@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, BytesMut};
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{RelayEntry, tls};
+use hoska_wire::{RelayEntry, tcp, tls};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -77,7 +77,8 @@ impl OpenSocket {
 }
 
 enum Socket {
-    Dialing(ConnectFuture, TlsConnector),
+    /// With the target's address.
+    Dialing(ConnectFuture, TlsConnector, String),
     Connecting(Handshake),
     Open(Box<OpenSocket>),
     /// A write failed during a step of the client, which learns of it at the next poll.
@@ -147,12 +148,17 @@ fn poll_socket(
     socket: &mut Socket,
     mut handle_event: impl FnMut(SocketEvent<'_>),
 ) -> io::Result<bool> {
-    if let Socket::Dialing(dial, connector) = socket
+    if let Socket::Dialing(dial, connector, address) = socket
         && let Poll::Ready(stream) = dial.as_mut().poll(context)?
     {
         let stream = ProgressStream::new_corked(stream);
         let handshake = connector.connect(tls::get_server_name(), stream);
-        *socket = Socket::Connecting(Box::pin(async { Ok(handshake.await?.into()) }));
+        let address = std::mem::take(address);
+        *socket = Socket::Connecting(Box::pin(async move {
+            let stream = handshake.await?;
+            tcp::record_handshake(&address);
+            Ok(stream.into())
+        }));
         handle_event(SocketEvent::Bytes(&[]));
     }
     if let Socket::Connecting(handshake) = socket
@@ -209,7 +215,10 @@ impl<T: Target + ?Sized> Transport<T> for Sockets {
     fn connect(&mut self, connection: ConnectionId, target: &T) {
         let connector = TlsConnector::from(target.build_config(&self.credential_key));
         let dial = self.connector.connect(target.address());
-        self.insert_socket(connection, Socket::Dialing(dial, connector));
+        self.insert_socket(
+            connection,
+            Socket::Dialing(dial, connector, target.address().to_owned()),
+        );
     }
 
     fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {

@@ -175,3 +175,16 @@ fn attachment_chunks_are_requested_only_when_it_is_read() {
     assert_eq!(bob.read_attachment(group, id).unwrap(), AttachmentContent::Complete(bytes));
     assert_eq!(bob.get_texts(group), ["caption"]);
 }
+
+#[test]
+fn bounded_number_of_acknowledgments_precedes_an_urgent_message() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    for _ in 0..100 {
+        alice.queue_draft(group, NewMessage { urgent: true, ..build_message("Evacuate") });
+    }
+    alice.export().into_iter().for_each(|envelope| bob.deliver(vec![envelope]));
+    let counts = [Class::Control, Class::Message]
+        .map(|class| bob.list_uploads(class, 0, 1000, usize::MAX).unwrap().len());
+    assert_eq!(counts, [32, 68]);
+}

@@ -133,6 +133,20 @@ fn failover_with_2500_groups_on_2g_delivers_in_both_directions() {
     }
 }
 
+/// An expected failure of the README's known issues: the subscriptions take 15 s of the uplink.
+#[test]
+#[should_panic(expected = "the message is late")]
+fn reconnection_with_2500_groups_on_2g_delivers_within_the_promise() {
+    let (mut world, mut history, [member, author]) = start_world(LinkProfile::SLOW, 2500);
+    world.run_for(6 * PROMISE);
+    (0..3).for_each(|relay| world.reset_connection(author, relay));
+    let start_time = world.now;
+    seal_draft(&mut world, author, history.topic, 4 * PROMISE);
+    world.get_replica(author).queue_uploads(&history.add_messages(1));
+    world.wait_for_history(member, &history, 4 * PROMISE);
+    assert!(world.now < start_time + PROMISE, "the message is late: {:?}", world.now - start_time);
+}
+
 #[test]
 fn removal_that_no_live_stream_has_named_binds_after_ten_seconds() {
     for is_low_power in [false, true] {

@@ -69,6 +69,7 @@ impl Transaction<'_> {
             }
             for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
                 self.send_notice(&recipient, &Notice::Acknowledgment { group, ids: ids.to_vec() })?;
+                self.demote_last_notice()?;
             }
         }
         Ok(())

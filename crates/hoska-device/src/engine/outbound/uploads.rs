@@ -16,6 +16,8 @@ use crate::replica::{Upload, UploadPosition, UploadReport};
 
 /// A position has the class above this many bits, so that each class is one range of the table.
 const NUMBER_BIT_COUNT: u32 = 56;
+/// This many acknowledgments take about two seconds of a 2G uplink.
+const MAX_PRIORITY_NOTICE_COUNT: usize = 32;
 const DAMAGED_UPLOAD: &str =
     "its stored copy is damaged; send it again unless a relay or member supplies an intact one";
 
@@ -82,6 +84,16 @@ impl Transaction<'_> {
         let is_group_event =
             header.class == Class::Control && !matches!(header.seal, Seal::Inbox { .. });
         self.insert_upload(envelope, true, operation, is_group_event.then_some(envelope.topic()))
+    }
+
+    /// Moves the notice that was just queued to the class of messages, if it would be among more than
+    /// [`MAX_PRIORITY_NOTICE_COUNT`] control events that precede every urgent message.
+    pub fn demote_last_notice(&mut self) -> Result<(), Error> {
+        let update = "UPDATE uploads SET position = position + ?2 WHERE position = ?1 AND EXISTS
+             (SELECT 1 FROM uploads WHERE position <= ?1 AND NOT has_receipts LIMIT 1 OFFSET ?3)";
+        let position = get_first_position(Class::Control) | self.memory.last_upload_number;
+        let parameters = (position, get_first_position(Class::Message), MAX_PRIORITY_NOTICE_COUNT);
+        Ok(self.gate.execute(update, parameters).map(drop)?)
     }
 
     /// Queues this device's invitation to the group `topic`.
