@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use hoska_device::replica::Replica;
+use hoska_device::replica::{Replica, Request};
 use hoska_wire::Class;
 use hoska_wire::frame::RelayFrame;
 
+use crate::faulty_relays::omit_live_events;
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
@@ -178,4 +179,25 @@ fn download_of_chunks_fills_a_fast_link_with_a_long_round_trip() {
     world.run_for(PROMISE);
     world.get_replica(member).request_events(history.topic, &chunks).unwrap();
     world.run_until(PROMISE, |world| world.devices[member].replica.events.len() == chunks.len());
+}
+
+#[test]
+fn omitted_urgent_message_overtakes_the_download_of_a_file() {
+    for download_seconds in 3..12 {
+        let (mut world, mut history) = (World::new(3), History::new(1, 10));
+        let ids =
+            Vec::from_iter((0..100).map(|_| history.add_long_event(Class::Bulk, 16 << 10).id()));
+        let (sender, topic) = (world.add_sender(&history), history.topic);
+        let device = world.add_device(LinkProfile::SLOW, &[topic]);
+        world.run_for(PROMISE);
+        world.get_replica(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
+        world.run_for(Duration::from_secs(download_seconds));
+        let edge = world.find_edge(device);
+        omit_live_events(&mut world.relays[edge]);
+        let urgent = [history.add_message(Class::Urgent, None)];
+        world.get_replica(sender).queue_uploads(&urgent);
+        // The edge has 2 s to deliver it, and the fetch waits for one window of chunks.
+        let timeout = Duration::from_millis(3500);
+        world.run_until(timeout, |world| world.devices[device].replica.has_events(&urgent));
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
-use hoska_wire::{Envelope, EventId, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Envelope, EventId, ShortId, Topic, WrapHint};
 
 use super::Reconciler;
 use super::task::{Fetch, PACKET_LENGTH, Task, Work};
@@ -81,6 +81,28 @@ impl Reconciler {
         }
     }
 
+    /// Lowers the priority of `task` and the other parts of its single fetch, if `page` has a chunk.
+    pub(super) fn record_chunks(&mut self, task: &mut Task, page: &[Envelope]) {
+        let (&Work::Fetch(Fetch { first_task_id, has_chunks: false, announcer: None, .. }), None) =
+            (&task.work, task.round)
+        else {
+            return;
+        };
+        if page.iter().all(|envelope| envelope.header().class != Class::Bulk) {
+            return;
+        }
+        let mark_part = |task: &mut Task| match &mut task.work {
+            Work::Fetch(fetch) if task.round.is_none() && fetch.first_task_id == first_task_id => {
+                fetch.has_chunks = true;
+                true
+            }
+            _ => false,
+        };
+        self.table.iter_items_mut().chain([task]).for_each(|task| _ = mark_part(task));
+        let parts = Vec::from_iter(self.queue.extract_if(.., |_, task| mark_part(task)));
+        self.queue.extend(parts.into_iter().map(|(_, task)| (task.get_queue_key(), task)));
+    }
+
     /// Fetches the unknown parents of fetched replies that are held, with their ancestors. The replica
     /// would discover and request those one at a time.
     pub(super) fn continue_threads(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
@@ -125,7 +147,7 @@ impl Reconciler {
             }
         }
         fetch.ids.retain(|id| !pending_ids.contains(id));
-        let work = Work::Fetch(fetch);
+        let work = Work::Fetch(Fetch { first_task_id: self.next_task_id, ..fetch });
         self.enqueue_task(Task { id: 0, topic, wrap_hint, round: None, rank: 0, work });
         true
     }

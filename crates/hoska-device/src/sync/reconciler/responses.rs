@@ -57,7 +57,8 @@ impl Reconciler {
         };
         let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
         let Some(request) = self.table.complete(key, QUERY_OVERHEAD + length, now) else { return };
-        let Request { item: task, path, .. } = request;
+        let Request { item: mut task, path, .. } = request;
+        self.record_chunks(&mut task, &envelopes);
         self.charge_duplicates(&task, path, length);
         self.record_event_lengths(&envelopes);
         self.downloaded_count += envelopes.len() as u64;

@@ -118,6 +118,10 @@ pub(super) struct Fetch {
     pub extra_holder: Option<RelayId>,
     /// Whether all paths have been asked before, so that the events may not exist.
     pub is_repeated: bool,
+    /// Shared by the parts of one single fetch.
+    pub first_task_id: TaskId,
+    /// Whether one of those has supplied a chunk of a file. An ID does not show the class.
+    pub has_chunks: bool,
 }
 
 impl Fetch {
@@ -173,10 +177,11 @@ impl Task {
     }
 
     /// A single fetch unblocks held events, so it goes ahead of any backlog of messages, unless it
-    /// is repeated.
+    /// is repeated. A file takes turns with those, and leaves the windows to urgent messages.
     pub fn get_class(&self) -> Class {
         match self.work {
             Work::Fetch(Fetch { is_repeated: true, .. }) => Class::Bulk,
+            Work::Fetch(Fetch { has_chunks: true, .. }) => Class::Message,
             Work::Compare(_) => Class::Control,
             _ => self.round.map_or(Class::Urgent, |(class, _)| class),
         }
