@@ -25,15 +25,18 @@ Rows: new, ranks 1 and 2. Status: partly fixed. The late sends are a regression 
 | Each `Echo` right after the previous response | Up to 29 s. A full buffer dropped one in about four, which blocked the comparisons behind it. |
 | Closing only the lagging connection | Up to 20 s. The standby lagged by 15 s after its losses. |
 | Closing it only if its lag exceeds the queue delay | Up to 18 s |
+| Also closing a standby whose answer is overdue | All 12 first sends took about 8.3 s, where 11 of 12 had been in time. But 9 of 12 second sends were late, by up to 34 s, against 11 of 12 and 29 s. |
 
 **Regression.** The first fix also multiplied a delay that it had only presumed from a late frame. After an uplink had returned for 0.4 s, a message to a LAN peer took 51 s
 instead of 8.5 s (`lan_message_waits_after_a_brief_uplink_return`). It now takes 18 s. That remains, because the late frames are also those of a full buffer, and the leak is worse.
+A frame that is 12 s late and then silence is also the input of a link whose round trip has become 12 s. The expected failure is `peers_stand_in_within_ten_seconds_after_a_brief_return_of_the_uplink`.
 
 **Open.**
 
 - A delay that starts at once and exceeds the wait gives the device the input of an outage, in which a LAN must deliver within ten seconds. No rule keeps both promises.
   The expected failure is `peers_do_not_stand_in_after_a_sudden_delay`.
 - A round and a publish take 6 s at a round trip of 3 s, and a lost packet on either connection adds 3 to 11 s. The last two scripts therefore still fail in most runs.
+  Traces show that the full buffer drops packets of both connections in the same 2 s, so no hedge helps, and a new connection takes three round trips.
   Only sealing without a round would avoid that. In the busy group, a first send takes 8.2 s, and one that follows during the next losses up to 29 s.
 
 **Checked.** Rounds of up to 8 s seal after one round trip. Above 9 s drafts stay queued, as the guarantee requires, until the link recovers.

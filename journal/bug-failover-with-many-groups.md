@@ -20,7 +20,8 @@ topics at once, and to each further one with its first comparison, which has a w
 | Killed edge, 2,500 groups, incoming and outgoing | 23 to 29 s, 18 s | 1.5 s, 3.4 s |
 | Paused edge, 400 groups, outgoing | 17 s | 5.3 s |
 
-**Remains.** After the loss of both connections, 2,500 subscriptions still take 15 s of a 2G uplink.
+**Remains.** After the loss of both connections, 2,500 subscriptions still take 15 s of a 2G uplink. The expected failure is
+`reconnection_with_2500_groups_on_2g_delivers_within_the_promise`.
 
 **Tests.** `failover_with_2500_groups_on_2g_delivers_in_both_directions`, and `silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g`, whose bound fell from 8 to 5 s.
 Scripts: `sync/failover_with_many_groups_on_2g_is_late`, `sync/silent_edge_delays_sealing_with_many_groups_on_2g`.

@@ -1,6 +1,6 @@
 # Pages from a fast link delay urgent messages after a fall to 2G
 
-Row: new, rank 2. Status: partly fixed.
+Row: new, rank 2. Status: fixed.
 
 **Found by** an independent tester (a model) of recorded histories.
 
@@ -12,8 +12,10 @@ Row: new, rank 2. Status: partly fixed.
 
 **Failed attempt.** The relay's clock after each page showed the lag too late, because a page took 7 s. The windows had also expired by then.
 
-**Open.** In seven runs, sends took at most 2.2 s. An incoming message still took 11 to 17 s in two of them, which is not traced.
+**Second cause.** An incoming message still took 11 to 17 s in four of ten runs. A trace of the frames showed that its fetch waited for 7 s behind those of the chunks.
+Every first fetch was urgent, because an ID does not show its class. A fetch that supplies a chunk now gives all its parts the priority of messages.
+The slowest message of eight further runs took 5.7 s.
 
-**Cost.** A handshake if a fast download stalls for 2 s.
+**Cost.** A handshake if a fast download stalls for 2 s. At 4 Mbit/s with a stall of 2.5 s after every 4 s, 10 MiB took 39.5 s, against 36.8 s at `f0017b5` (one run each).
 
-**Test.** `repro/sync/download_delays_urgent_messages_after_a_fall_to_2g`, which depends on timing.
+**Tests.** `omitted_urgent_message_overtakes_the_download_of_a_file`, and `repro/sync/download_delays_urgent_messages_after_a_fall_to_2g`.
