@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeBounds;
 use std::time::Duration;
 
-use hoska_wire::{Envelope, EventId, Topic};
+use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use super::batch::Lane;
 use super::repair::{Bucket, get_load_count};
@@ -192,7 +192,10 @@ impl HeldImports {
         let range = lane.get_repair_buckets()?;
         let start = self.last_buckets.get(&lane).map_or(range.start_bound(), Excluded);
         let later = self.queues.range((start, range.end_bound()));
-        let mut buckets = later.chain(self.queues.range(range.clone())).map(|(bucket, _)| *bucket);
+        let buckets = later.chain(self.queues.range(range.clone())).map(|(bucket, _)| *bucket);
+        let urgent = buckets.clone().filter(|bucket| bucket.0 == Class::Urgent);
+        let mut buckets =
+            (lane == Lane::UrgentImport).then_some(urgent).into_iter().flatten().chain(buckets);
         let bucket =
             buckets.find(|bucket| get_resume_time(bucket) <= self.now && is_eligible(bucket));
         if bucket.is_none() && self.queues.keys().all(|bucket| get_resume_time(bucket) > self.now) {

@@ -116,7 +116,9 @@ impl Publisher {
             lane != Lane::UrgentImport || self.imported_topics.contains(&bucket.1)
         });
         let unthrottled = buckets.clone().filter(|bucket| Some(bucket.1) != self.throttled_topic);
-        let bucket = unthrottled.chain(buckets).next();
+        let urgent = unthrottled.clone().filter(|bucket| bucket.0 == Class::Urgent);
+        let preferred = (lane == Lane::UrgentImport).then_some(urgent).into_iter().flatten();
+        let bucket = preferred.chain(unthrottled).chain(buckets).next();
         let Some(Entry::Occupied(mut entry)) = bucket.map(|it| self.repairs.entry(it)) else {
             self.throttled_topic.take_if(|_| self.repairs.is_empty());
             return Ok(None);
