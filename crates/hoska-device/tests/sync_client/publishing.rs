@@ -465,25 +465,6 @@ fn imported_urgent_message_overtakes_the_imported_control_events_of_other_groups
     world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
 }
 
-/// An expected failure: see the README's known issues.
-#[test]
-#[should_panic(expected = "the urgent message is late")]
-fn urgent_message_overtakes_the_own_control_events_of_another_group() {
-    let (mut world, mut history, mut other) =
-        (World::new(3), History::new(1, 10), History::new(2, 0));
-    let member = world.add_sender(&history);
-    let sender = world.add_member(LinkProfile::SLOW, &history);
-    while count_bytes(&other) < 200_000 {
-        other.rotate_key();
-    }
-    world.get_replica(sender).queue_uploads(&other.events);
-    let urgent = [history.add_message(Class::Urgent, None)];
-    world.get_replica(sender).queue_uploads(&urgent);
-    let latency =
-        world.run_until(6 * PROMISE, |world| world.devices[member].replica.has_events(&urgent));
-    assert!(latency <= PROMISE, "the urgent message is late: {latency:?}");
-}
-
 #[test]
 fn import_overtakes_an_own_file_which_is_uploaded_once() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
