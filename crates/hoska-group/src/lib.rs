@@ -34,6 +34,7 @@ mod sibling_inbox;
 #[cfg(test)]
 mod tests;
 
+pub use amendment::ExclusionId;
 pub use control::{
     ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
 };
@@ -42,8 +43,8 @@ pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{
-    Authored, DecisionOptions, Group, GroupInbox, KeyOptions, KeySelection, KeyUsage,
-    MAX_MESSAGES_PER_KEY, create_group,
+    Announcement, AnnouncementKind, Authored, DecisionOptions, Group, GroupInbox, KeyOptions,
+    KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group,
 };
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,

@@ -9,7 +9,7 @@ use crate::crypto::agreement::AgreementPair;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
 use crate::extension::Extension;
-use crate::group::GroupInbox;
+use crate::group::{Announcement, GroupInbox};
 use crate::identity::{
     AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserId, UserLog,
 };
@@ -91,6 +91,8 @@ pub enum Notice {
     Confirmation(Vec<EventId>),
     /// The recipient has linked the sender, which belongs to another user.
     LinkRefusal,
+    /// In a group's inbox: a control event that concerns members whom the sender does not know.
+    Announcement(Announcement),
 }
 
 /// A member's view of a former member, who cannot open the events that decide its state.
@@ -282,6 +284,7 @@ pub fn open_notice(
         | Notice::Withdrawal { .. }
         | Notice::Confirmation(_)
         | Notice::LinkRefusal
+        | Notice::Announcement(_)
         | Notice::Removal(_) => {}
     }
     Ok(received)

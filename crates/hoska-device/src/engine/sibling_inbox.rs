@@ -196,6 +196,7 @@ impl Transaction<'_> {
     pub fn read_group_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
         let Some(group) = self.find_notice_group(envelope)? else { return Ok(()) };
         self.read_confirmation(&group, envelope)?;
+        self.read_announcement(&group, envelope)?;
         group.open_inbox_log(envelope).map_or(Ok(()), |log| self.receive_log(&log))
     }
 

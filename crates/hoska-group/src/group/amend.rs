@@ -1,13 +1,14 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
 use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use hoska_wire::{Envelope, EventId, codec};
 use rand::CryptoRng;
 
 use super::transaction::Transaction;
 use super::{Authored, Group};
-use crate::amendment::Amendment;
+use crate::amendment::{Amendment, ExclusionId};
 use crate::control::{CREATOR_LEAVE_CONTEXT, MAX_NAME_LENGTH, Operation, Role};
 use crate::error::{AuthorError, Rejection};
 use crate::identity::{Contact, LastSeen, LocalDevice, RecoveryKey, UserId, UserLog};
@@ -28,6 +29,31 @@ pub struct DecisionOptions<'a> {
     pub logs: &'a [UserLog],
     /// For the targets of provisional cutoffs, since when their messages are late, in Unix seconds.
     pub exclusion_times: &'a [(UserId, u64)],
+    /// Likewise, for single revocations and resets. It overrides `exclusion_times`.
+    pub revocation_times: &'a [(ExclusionId, u64)],
+}
+
+impl DecisionOptions<'_> {
+    /// Replaces a provisional cutoff by one for each time of its exclusions, each with that time.
+    fn add_cutoff_times(&self, mut item: Amendment) -> Vec<Amendment> {
+        let Amendment::Cutoff { user, ref exclusions, .. } = item else { return vec![item] };
+        let Some(&(_, user_time)) = self.exclusion_times.iter().find(|it| it.0 == user) else {
+            return vec![item];
+        };
+        let mut ids_by_time = BTreeMap::<u64, Vec<ExclusionId>>::new();
+        for &id in exclusions {
+            let time = self.revocation_times.iter().find(|it| it.0 == id);
+            ids_by_time.entry(time.map_or(user_time, |it| it.1)).or_default().push(id);
+        }
+        let mut items = Vec::new();
+        for (unix_seconds, ids) in ids_by_time {
+            if let Amendment::Cutoff { exclusions, .. } = &mut item {
+                *exclusions = ids;
+            }
+            items.extend([item.clone(), Amendment::CutoffTime { user, unix_seconds }]);
+        }
+        items
+    }
 }
 
 impl Group {
@@ -220,7 +246,7 @@ impl Group {
         options: DecisionOptions,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        let DecisionOptions { distrusted, unreadable_keys, logs, exclusion_times } = options;
+        let DecisionOptions { distrusted, unreadable_keys, logs, .. } = options;
         let decider = local.to_author();
         let unread_keys = self.list_unread_keys(decider, unreadable_keys);
         let mut total_length = 0;
@@ -241,18 +267,15 @@ impl Group {
         }
         let append_decisions = |transaction: &mut Transaction<'_, _>| {
             let key_id = transaction.prepare_membership_key(&plan.required)?;
-            let mut amendments = transaction.group.list_decision_items(
+            let items = transaction.group.list_decision_items(
                 &unread_keys.ids,
                 &plan,
                 decisions.clone(),
                 progress,
                 key_id,
             );
-            for &(user, unix_seconds) in exclusion_times {
-                if decisions.iter().any(|(it, _)| it.user == user && !it.cut_off.is_empty()) {
-                    amendments.push(Amendment::CutoffTime { user, unix_seconds });
-                }
-            }
+            let amendments =
+                Vec::from_iter(items.into_iter().flat_map(|it| options.add_cutoff_times(it)));
             transaction.append_under(key_id, |authority| build_amendment(authority, &amendments))
         };
         let mut transaction = Transaction::new(self.clone(), local, &mut *rng);

@@ -95,7 +95,7 @@ impl Group {
         self.get_key_view(nodes.find(|node| node.is_key() && self.follows(node.id, id))?.id)
     }
 
-    fn open_inbox_notice(&self, envelope: &Envelope) -> Option<ReceivedNotice> {
+    pub(super) fn open_inbox_notice(&self, envelope: &Envelope) -> Option<ReceivedNotice> {
         decrypt_notice(envelope, self.id, &self.derive_inbox_pair()?).ok()
     }
 

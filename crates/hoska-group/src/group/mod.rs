@@ -2,8 +2,10 @@
 
 mod absences;
 mod amend;
+mod announcement;
 mod apply;
 mod author;
+mod conflicts;
 mod dag;
 mod frontier;
 mod inbox;
@@ -23,6 +25,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 pub use amend::DecisionOptions;
 #[cfg(test)]
 pub(crate) use amend::build_amendment;
+pub use announcement::{Announcement, AnnouncementKind};
 pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 pub use inbox::GroupInbox;

@@ -301,6 +301,11 @@ impl UserLog {
             .ok()
     }
 
+    /// Lists the IDs of the revocations and resets that leave their cutoffs to each group.
+    pub fn list_open_exclusion_ids(&self) -> Vec<ExclusionId> {
+        self.iter_open_exclusions().map(|index| self.get_exclusion_id(index)).collect()
+    }
+
     /// Returns `entry_id` and the entries that it follows.
     fn collect_past(&self, entry_id: EntryId) -> BTreeSet<EntryId> {
         let mut past = BTreeSet::from([entry_id]);

@@ -3,6 +3,7 @@
 //! A *change* is a control event that can alter membership: a create or membership event, or a key
 //! event that carries user logs. Plain rotations are not changes, so they cost nothing here.
 
+mod conflicts;
 mod coverage;
 mod cutoff;
 mod decision;

@@ -85,7 +85,7 @@ impl Evaluation<'_> {
             .collect()
     }
 
-    fn list_objections(&mut self, change: ChangeIndex) -> Rc<[Exclusion]> {
+    pub(super) fn list_objections(&mut self, change: ChangeIndex) -> Rc<[Exclusion]> {
         if let Some(objections) = self.objections.get(&change) {
             return objections.clone();
         }

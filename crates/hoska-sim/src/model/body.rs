@@ -104,6 +104,8 @@ pub enum Notice {
     Removal { group: Id, head: Id, _change_count: u64, _grants: Vec<Id>, _is_void: bool },
     Withdrawal { group: Id, cause: Id },
     Confirmation { _grants: Vec<Id> },
+    LinkRefusal,
+    Announcement { id: Id, kind: u8, log: Log },
 }
 
 /// The payload of [`Notice::Extension`].

@@ -23,6 +23,8 @@ pub enum Blocker {
     Unsupported = 1,
     /// The group has not admitted this device, or not since a reset has revived it. It is not stored.
     Pending = 2,
+    /// A member has announced a removal or leave that this device cannot open. It is not stored.
+    UnopenedExclusion = 3,
 }
 
 impl Blocker {
@@ -31,6 +33,10 @@ impl Blocker {
             Self::Dropped => Membership::Dropped.describe(),
             Self::Pending => Membership::DevicePending.describe(),
             Self::Unsupported => "the group needs a later release of Hoska",
+            Self::UnopenedExclusion => {
+                "someone has left or was removed, and this device cannot tell who until another \
+                 member connects"
+            }
         }
     }
 }
@@ -51,11 +57,27 @@ impl Transaction<'_> {
         }
     }
 
+    /// Returns true unless a blocker needs more than another member's connection to end.
+    pub fn can_queue_changes(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(matches!(self.find_blocker(topic)?, None | Some(Blocker::UnopenedExclusion)))
+    }
+
+    /// Like [`Self::check_not_blocked`], for a change that can wait in the outbox.
+    pub fn check_can_queue(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.can_queue_changes(topic)? { Ok(()) } else { self.check_not_blocked(topic) }
+    }
+
     /// Lists the blockers that count, each with the member whose device is its source.
     pub fn list_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
         let reported =
             self.find_reported_membership(topic)?.map(|(_, user)| (Blocker::Dropped, user));
-        Ok(reported.into_iter().chain(self.list_stored_blockers(topic)?).collect())
+        let mut blockers = Vec::from_iter(reported);
+        blockers.extend(self.list_stored_blockers(topic)?);
+        let users = self.list_announcing_users(topic)?;
+        if !users.is_empty() && self.is_live_in(topic)? {
+            blockers.extend(users.into_iter().map(|user| (Blocker::UnopenedExclusion, user)));
+        }
+        Ok(blockers)
     }
 
     fn list_stored_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
@@ -172,6 +194,7 @@ impl Transaction<'_> {
 
     /// Deletes the blockers that wait for the control event `id`, which has an outcome now.
     pub(super) fn clear_blockers(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
+        self.delete_announcements(topic, id)?;
         if self
             .gate
             .execute("DELETE FROM send_blockers WHERE topic = ? AND id = ?", (topic.0, id.0))?

@@ -18,6 +18,7 @@ impl Transaction<'_> {
         candidate: Candidate,
         envelope: &Envelope,
     ) -> Result<(), Error> {
+        self.recheck_announced_key(envelope.topic(), envelope.id())?;
         let Some(control_key) = self.find_control_key(envelope)? else {
             let condition = Condition { id: envelope.id(), facet: Facet::CONTROL_KEY };
             self.recheck_revival(envelope.topic())?;

@@ -1,6 +1,7 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
 mod acknowledgments;
+mod announcements;
 mod blockers;
 mod control;
 mod duplicates;

@@ -51,7 +51,7 @@ impl Transaction<'_> {
             }
             Notice::Dropped { group, cause } => self.record_drop(group, cause, sender)?,
             Notice::Withdrawal { group, cause } => self.record_withdrawal(group, cause, sender)?,
-            Notice::Confirmation(_) => {}
+            Notice::Confirmation(_) | Notice::Announcement(_) => {}
             Notice::Removal(report) => self.record_removal_report(sender, report)?,
             Notice::Extension(extension) => match NoticeItem::decode(&extension) {
                 Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {

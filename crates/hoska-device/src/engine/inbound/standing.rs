@@ -115,6 +115,7 @@ impl Transaction<'_> {
         for log in group.list_encodable_logs(author.user) {
             self.merge_own_log(&log)?;
         }
+        self.apply_announcements(group)?;
         let stored = self.find_standing(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
         let is_live = (group.is_live(author) || self.can_readmit_itself(group, author)?)
@@ -143,6 +144,7 @@ impl Transaction<'_> {
             self.schedule_merge(group)?;
             self.notify_unaware_devices(group)?;
             self.report_removals(group)?;
+            self.fail_overridden_additions(group)?;
             self.schedule_review(group)?;
         } else {
             self.end_review(topic)?;

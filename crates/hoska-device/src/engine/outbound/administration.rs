@@ -41,7 +41,7 @@ impl Engine {
             {
                 return transaction.rename_group(group_id, name);
             }
-            transaction.check_not_blocked(group_id)?;
+            transaction.check_can_queue(group_id)?;
             // The event is discarded. It shows that the rename is permitted now.
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);

@@ -54,6 +54,7 @@ impl Transaction<'_> {
                 self.add_held_keys(topic, &event.map_err(AuthorError::from)?)?;
             }
         }
+        let event_ids = Vec::from_iter(events.iter().map(Envelope::id));
         for envelope in events {
             self.queue_authored_event(&envelope, needs_sync)?;
             let id = envelope.id();
@@ -69,6 +70,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         let group = self.get_joined_group(topic)?;
+        self.announce_events(&group, &event_ids, &previous_view)?;
         restored.retain(|absence| !group.list_absences().iter().any(|it| it.user == absence.user));
         for entry in group.get_current_view().iter_roster() {
             if previous_view.find_index(entry.author).is_none()

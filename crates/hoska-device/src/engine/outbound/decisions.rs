@@ -1,7 +1,8 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
 use hoska_group::{
-    Author, Decision, DecisionOptions, Group, LastSeen, MAX_MEMBERS, SyncProgress, UserId,
+    Author, Decision, DecisionOptions, ExclusionId, Group, LastSeen, MAX_MEMBERS, SyncProgress,
+    UserId,
 };
 use hoska_wire::{Envelope, EventId, Topic};
 
@@ -17,6 +18,7 @@ pub(super) fn has_pending_decision(group: &Group, user: UserId) -> bool {
     !group.list_decisions(user, SyncProgress::Messages, &[]).is_empty()
         || group.is_successor(user)
         || group.has_exclusions_to_repeat(user)
+        || group.has_evaded_removal(user)
 }
 
 impl Transaction<'_> {
@@ -39,6 +41,12 @@ impl Transaction<'_> {
             self.author_events(topic, |group, local, rng| group.repeat_exclusions(local, rng))?;
             self.start_local_review(topic)?;
         }
+        // Nobody outranks the creator, so it repeats its own removal.
+        if self.get_joined_group(topic)?.has_evaded_removal(user) {
+            self.rotate_before_membership_event(topic)?;
+            self.author_events(topic, |group, local, rng| group.leave_unsynced(local, None, rng))?;
+            self.track_leave(topic)?;
+        }
         Ok(())
     }
 
@@ -46,6 +54,7 @@ impl Transaction<'_> {
     pub(super) fn cut_off_without_history(&mut self, topic: Topic) -> Result<(), Error> {
         // As for a final cutoff, a sync divides the messages. That also tolerates small clock errors.
         self.gate.execute("DELETE FROM exclusion_times WHERE topic = ?", [topic.0])?;
+        self.gate.execute("DELETE FROM revocation_times WHERE topic = ?", [topic.0])?;
         let mut due = self.list_due_decisions(topic, SyncProgress::FilesOnly)?;
         due.retain(|decision| !decision.lacks_ratification);
         if due.is_empty() {
@@ -63,6 +72,12 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let row = (topic.0, user.0, self.memory.environment.get_unix_seconds().to_be_bytes());
         self.gate.execute("REPLACE INTO exclusion_times VALUES (?, ?, ?)", row)?;
+        if user == self.get_user_id()? {
+            for id in self.get_signer()?.contact.log.list_open_exclusion_ids() {
+                let insert = "INSERT OR IGNORE INTO revocation_times VALUES (?, ?, ?)";
+                self.gate.execute(insert, (topic.0, id.0, row.2))?;
+            }
+        }
         Ok(())
     }
 
@@ -131,11 +146,16 @@ impl Transaction<'_> {
         let unreadable_keys = self.list_unreadable_keys(topic)?;
         let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
         let logs = self.list_revoking_logs(users.into_iter())?;
+        let query = "SELECT id, unix_seconds FROM revocation_times WHERE topic = ?";
+        let revocation_times = self.gate.query_all(query, [topic.0], |row| {
+            Ok((ExclusionId(row.get(0)?), u64::from_be_bytes(row.get(1)?)))
+        })?;
         let options = DecisionOptions {
             distrusted: &distrusted,
             unreadable_keys: &unreadable_keys,
             logs: &logs,
             exclusion_times: &exclusion_times,
+            revocation_times: &revocation_times,
         };
         self.author_events(topic, |group, local, rng| {
             group.decide(local, decisions, progress, options, rng)

@@ -3,7 +3,7 @@
 //! A recipient believes only a device that it knows. Those may all be excluded by now, so excluded
 //! devices tell too. Whoever knows of their exclusion ignores them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_group::{DroppedUser, Group, LinkedDevice, Notice, Request, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
@@ -79,7 +79,8 @@ impl Transaction<'_> {
     }
 
     /// Tells a dropped user when it has a new void removal, and when it is removed after all. It can
-    /// open neither the ratification of its removal nor a removal while it is dropped.
+    /// open neither the ratification of its removal nor a removal while it is dropped. It also sees
+    /// itself as dropped if the objection to its removal has reached the members after the ratification.
     pub fn report_removals(&mut self, group: &Group) -> Result<(), Error> {
         let topic = group.id();
         let query = "SELECT user, removal_count FROM tracked_dropped_users WHERE topic = ?";
@@ -87,10 +88,17 @@ impl Transaction<'_> {
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
         let mut counts =
             BTreeMap::from_iter(rows.into_iter().map(|(user, count)| (UserId(user), Some(count))));
+        let mut recipients = BTreeSet::new();
         // A successor takes the role and ratifies in one step.
         if group.is_admin(self.get_user_id()?) || group.is_successor(self.get_user_id()?) {
             for dropped in group.list_dropped_users() {
                 counts.entry(dropped.contact.log.user_id()).or_default();
+            }
+            for (user, id) in group.list_ratified_removals() {
+                let insert = "INSERT OR IGNORE INTO reported_removals VALUES (?, ?, ?)";
+                if self.gate.execute(insert, (topic.0, user.0, id.0))? > 0 {
+                    recipients.insert(user);
+                }
             }
         }
         for (user, stored_count) in counts {
@@ -104,6 +112,9 @@ impl Transaction<'_> {
                 let row = (topic.0, user.0, removal_count);
                 self.gate.execute("REPLACE INTO tracked_dropped_users VALUES (?, ?, ?)", row)?;
             }
+            recipients.insert(user);
+        }
+        for user in recipients {
             if let Some((report, log)) =
                 group.build_removal_report(user).zip(group.get_user_log(user))
             {

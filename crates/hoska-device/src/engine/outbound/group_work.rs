@@ -9,6 +9,7 @@ use hoska_wire::{Topic, codec};
 use super::queued_changes::QueuedChange;
 use super::sealing::Sealer;
 use crate::Error;
+use crate::engine::inbound::Blocker;
 use crate::engine::store::decode;
 use crate::engine::store::operations::{FAILED, IS_QUEUED};
 use crate::engine::transaction::Transaction;
@@ -154,7 +155,8 @@ impl Transaction<'_> {
         Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
             || self.memory.is_synced(topic))
             && self.gate.get_counts().pending == 0
-            && !self.gate.is_refetching(topic)?)
+            && !self.gate.is_refetching(topic)?
+            && self.find_blocker(topic)? != Some(Blocker::UnopenedExclusion))
     }
 
     pub fn record_relay_contact(&mut self) -> Result<(), Error> {

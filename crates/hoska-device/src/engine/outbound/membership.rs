@@ -185,7 +185,7 @@ impl Transaction<'_> {
         if !(needs_relays || (needs_drafts && self.has_unsealed_work(topic)?)) {
             return self.grant(topic, admission, role);
         }
-        self.check_not_blocked(topic)?;
+        self.check_can_queue(topic)?;
         // The events are discarded. They show that the grant is permitted now.
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
@@ -308,7 +308,7 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
-        if self.find_blocker(topic)?.is_none() {
+        if self.can_queue_changes(topic)? {
             self.check_no_restored_drafts(topic)?;
         }
         self.cancel_queued_leaves(topic)?;
@@ -318,7 +318,7 @@ impl Transaction<'_> {
             && (self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
                 || self.needs_own_key_to_leave(topic)?)
             && !self.is_ready_to_seal(topic)?;
-        if !(self.has_unsealed_work(topic)? || needs_sync) || self.find_blocker(topic)?.is_some() {
+        if !(self.has_unsealed_work(topic)? || needs_sync) || !self.can_queue_changes(topic)? {
             return self.leave(topic, recovery_key);
         }
         if recovery_key.is_some() {

@@ -10,6 +10,7 @@ mod drop_notices;
 mod group_work;
 mod invitations;
 mod membership;
+mod own_additions;
 mod queued_changes;
 mod queued_removals;
 mod resets;

@@ -626,7 +626,7 @@ impl Transaction<'_> {
         Ok(has_cancelled)
     }
 
-    fn insert_change(
+    pub(super) fn insert_change(
         &mut self,
         topic: Topic,
         change: &QueuedChange,

@@ -108,6 +108,9 @@ impl Transaction<'_> {
             Err(error) if error.is_refused_by_rules() => return self.end_review(topic),
             result => result?,
         }
+        if !self.is_live_in(topic)? {
+            return self.end_review(topic);
+        }
         let group = self.get_joined_group(topic)?;
         // On relays, other members tell a dropped user only when it asks for a key.
         let is_sender = progress == SyncProgress::FilesOnly || group.is_admin(self.get_user_id()?);
@@ -198,10 +201,16 @@ impl Transaction<'_> {
     }
 
     /// Lists the changes of which this device knows that they were not saved in time.
-    pub(super) fn list_rejected_changes(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
+    ///
+    /// It also lists the exported grants by a user who has resigned concurrently. They can be any time
+    /// younger than the resignation, and a ratification would share the messages since then.
+    pub(super) fn list_rejected_changes(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM late_grants WHERE topic = ?";
         let mut ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
         ids.extend(self.list_distrusted(topic, true)?);
+        let group = self.get_joined_group(topic)?;
+        let exported = self.list_announced_grants(&group)?.into_iter();
+        ids.extend(exported.filter(|&id| group.is_void_by_resignation(id)));
         Ok(ids)
     }
 
@@ -231,7 +240,8 @@ impl Transaction<'_> {
         Ok(is_waiting)
     }
 
-    fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
+    /// Returns true unless `author` is live with every log that this device knows.
+    pub fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
         let group = self.get_joined_group(topic)?;
         Ok(match self.find_known_log(author.user)? {
             Some(log) => !group.is_live_with_log(author, &log),
@@ -252,9 +262,13 @@ impl Transaction<'_> {
 
     pub fn end_review(&mut self, topic: Topic) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM reviews WHERE topic = ?", [topic.0])? > 0 {
-            for table in
-                ["distrusted_changes", "deferred_ratifications", "late_grants", "exclusion_times"]
-            {
+            for table in [
+                "distrusted_changes",
+                "deferred_ratifications",
+                "late_grants",
+                "exclusion_times",
+                "revocation_times",
+            ] {
                 self.gate.execute(&format!("DELETE FROM {table} WHERE topic = ?"), [topic.0])?;
             }
             self.release_imports(topic)?;

@@ -240,8 +240,8 @@ impl Transaction<'_> {
             return Ok(());
         }
         let group = self.get_joined_group(topic)?;
-        let is_merge_due = group.is_merge_due(self.get_signer()?.as_local())
-            || (self.memory.is_synced(topic) && group.has_unopened_exclusion());
+        let is_merge_due =
+            group.is_merge_due(self.get_signer()?.as_local()) || group.has_unopened_exclusion();
         drop(group);
         if is_merge_due {
             self.gate.execute("INSERT OR IGNORE INTO merged_groups VALUES (?)", [topic.0])?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::{AuthorError, Group, Notice, RevocationInbox, seal_notice};
+use hoska_group::{AuthorError, Group, Notice, RevocationInbox, SyncProgress, UserId, seal_notice};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
@@ -87,15 +87,50 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Makes the group's outbox wait for lookups of the users of the grant `id`, unless it is
+    /// confirmed or this device's own.
+    pub fn look_up_unconfirmed_users(&mut self, group: &Group, id: EventId) -> Result<(), Error> {
+        let query = "SELECT 1 FROM unconfirmed_grants WHERE topic = ? AND id = ? AND stage != ?";
+        if !self.gate.has_row(query, (group.id().0, id.0, AWAITS_RECEIPTS))? {
+            return Ok(());
+        }
+        let users = BTreeSet::from_iter(group.list_invitees(id).iter().map(|it| it.author.user));
+        let mut members =
+            group.get_current_view().members.iter().filter(|it| users.contains(&it.user));
+        members
+            .try_for_each(|it| self.track_grant(group.id(), &RevocationInbox::new(&it.log), None))
+    }
+
+    /// Announces this device's grants whose invitations wait for a lookup. An export or a LAN peer
+    /// takes them to members without it.
+    fn announce_unchecked_grants(&mut self, topic: Topic) -> Result<(), Error> {
+        for id in self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)? {
+            let query = "SELECT DISTINCT user FROM withheld_invitations WHERE topic = ?";
+            let users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
+            let group = self.get_joined_group(topic)?;
+            if group.is_authored_by(id, self.memory.secrets.id())
+                && group.list_invitees(id).iter().any(|entry| users.contains(&entry.author.user))
+            {
+                self.announce_unchecked_grant(&group, id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the groups for which [`Self::invite_unconfirmed_users`] has work.
     pub(super) fn list_groups_with_due_invitations(&self) -> Result<Vec<Topic>, Error> {
         let query = "SELECT DISTINCT topic FROM unconfirmed_grants JOIN groups USING (topic)
-                     WHERE stage = ? AND delay_ms IS NULL AND last_epoch IS NULL";
+                     WHERE delay_ms IS NULL AND last_epoch IS NULL
+                     AND (stage = ? OR topic IN (SELECT topic FROM withheld_invitations))";
         Ok(self.gate.query_all(query, [AWAITS_TURN], |row| row.get(0).map(Topic))?)
     }
 
     /// Takes this device's turn, unless the group is not synced and a confirmation may be saved.
+    /// Without relays, it leaves the lookups for its own grants to the members.
     pub(super) fn invite_unconfirmed_users(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
+            self.announce_unchecked_grants(topic)?;
+        }
         for id in self.list_unconfirmed_grants(topic, AWAITS_TURN, None)? {
             if !self.memory.is_synced(topic) || !self.is_live_in(topic)? {
                 break;

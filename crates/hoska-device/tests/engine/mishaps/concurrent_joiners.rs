@@ -276,20 +276,3 @@ fn offline_removals_count_as_unsaved_until_a_newer_member_can_open_them() {
     carol.pull(&mut alice);
     assert_eq!(carol.get_member_names(group), ["alice", "bob", "carol"]);
 }
-
-#[test]
-#[should_panic(expected = "second removal")]
-fn exported_removals_bind_a_member_that_the_remover_does_not_know() {
-    let relay = &mut Relay::default();
-    let [mut alice, mut bob, mut carol, mut other, mut mallory] =
-        ["alice", "bob", "carol", "other", "mallory"].map(Peer::create_user);
-    let group = create_group(relay, &mut alice, &mut [&mut other, &mut mallory]);
-    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
-    add_member(relay, group, &mut bob, &mut carol, Role::Member);
-    alice.remove(group, &mut other);
-    alice.remove(group, &mut mallory);
-    alice.export().into_iter().for_each(|envelope| relay.store(envelope));
-    lost_phones::check_is_excluded(relay, group, &mut carol, &mut other);
-    mallory.deliver(relay.envelopes.clone());
-    assert_eq!(mallory.get_texts(group), NO_TEXTS, "second removal");
-}

@@ -2,7 +2,9 @@
 
 mod absences;
 mod admins;
+mod announcements;
 mod concurrent_joiners;
+mod conflicts;
 mod decisions;
 mod expired_messages;
 mod incomplete_cutoffs;

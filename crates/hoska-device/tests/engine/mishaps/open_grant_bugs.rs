@@ -14,25 +14,6 @@ fn assert_is_unreadable(relay: &Relay, group: GroupId, excluded: &mut Peer) {
     assert!(!has_text(excluded, group, "secret"), "the excluded device reads the message");
 }
 
-/// K7 and K8; see `journal/bug-joiner-by-file-misses-a-removal.md`.
-#[test]
-#[should_panic = "the excluded device reads the message"]
-fn saved_removal_binds_the_joiner_of_an_exported_grant_before_any_member_connects() {
-    let relay = &mut Relay::default();
-    let [mut alice, mut admin, mut bob, mut mallory] =
-        ["alice", "admin", "bob", "mallory"].map(Peer::create_user);
-    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
-    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
-    add_member(relay, group, &mut alice, &mut Peer::create_user("carol"), Role::Member);
-    alice.remove(group, &mut mallory);
-    relay.connect(&mut [&mut alice]);
-    admin.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
-    admin.export().into_iter().for_each(|envelope| relay.store(envelope));
-    relay.connect(&mut [&mut bob]);
-    save_text(relay, group, &mut bob, "secret");
-    assert_is_unreadable(relay, group, &mut mallory);
-}
-
 /// K10; see `journal/bug-revocation-misses-a-group-of-an-old-contact.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
@@ -53,23 +34,6 @@ fn revocation_reaches_a_group_that_has_added_a_contact_without_a_sibling_key() {
     relay.connect(&mut [&mut laptop]);
     save_text(relay, group, &mut bob, "secret");
     assert_is_unreadable(relay, group, &mut phone);
-}
-
-/// K12; see `journal/bug-stale-addition-reads-earlier-messages.md`.
-#[test]
-#[should_panic = "the excluded device reads the message"]
-fn exported_addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message() {
-    let relay = &mut Relay::default();
-    let [mut alice, mut phone, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
-    let (group, admin_id) = (create_group(relay, &mut alice, &mut []), phone.get_user_id());
-    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
-    let mut laptop = link_device(relay, &mut phone, "laptop");
-    phone.set_role(group, admin_id, Role::Member).unwrap();
-    save_text(relay, group, &mut phone, "secret");
-    laptop.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
-    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
-    relay.connect(&mut [&mut alice, &mut phone, &mut bob]);
-    assert_is_unreadable(relay, group, &mut bob);
 }
 
 /// K28; see `journal/bug-stale-revocation-cuts-off-a-new-device.md`.
@@ -130,16 +94,6 @@ fn export_outdated_addition(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
     alice.admit_members(group, &Admission::parse(&[contact]).unwrap(), Role::Member).unwrap();
     alice.export().into_iter().for_each(|envelope| relay.store(envelope));
     (group, [alice, bob, phone])
-}
-
-/// K5; see `journal/bug-grant-sealed-before-its-checks.md`.
-#[test]
-#[should_panic = "the excluded device reads the message"]
-fn saved_revocation_binds_a_member_right_after_an_exported_addition() {
-    let relay = &mut Relay::default();
-    let (group, [_, mut bob, mut phone]) = export_outdated_addition(relay);
-    save_text(relay, group, &mut bob, "secret");
-    assert_is_unreadable(relay, group, &mut phone);
 }
 
 /// K6; see `journal/bug-grant-sealed-before-its-checks.md`.

@@ -102,31 +102,6 @@ fn saved_removal_binds_a_member_whose_stale_grant_a_courier_uploads() {
     assert_eq!(mallory.get_texts(group), NO_TEXTS);
 }
 
-/// Until a member connects, the joiners cannot tell the removal from any other concurrent change. See
-/// `journal/merging-keys.md`.
-#[test]
-fn joiners_of_a_stale_grant_exchange_messages_and_are_bound_once_any_member_has_connected() {
-    let relay = &mut Relay::default();
-    let [mut alice, mut bob, mut carol, mut erin, mut frank, mut mallory] =
-        ["alice", "bob", "carol", "erin", "frank", "mallory"].map(Peer::create_user);
-    let group = create_group(relay, &mut alice, &mut [&mut frank, &mut mallory]);
-    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
-    remove_under_new_key(relay, group, &mut alice, &mut mallory);
-    bob.add_members(group, &[carol.get_contact(), erin.get_contact()], Role::Member).unwrap();
-    bob.export().into_iter().for_each(|envelope| relay.store(envelope));
-    relay.connect(&mut [&mut carol]);
-    save_text(relay, group, &mut carol, "help");
-    relay.connect(&mut [&mut erin]);
-    assert_eq!(erin.get_texts(group), ["help"]);
-
-    relay.connect(&mut [&mut frank]);
-    save_text(relay, group, &mut carol, "secret");
-    mallory.deliver(relay.envelopes.clone());
-    assert!(!has_text(&mut mallory, group, "secret"));
-    relay.connect(&mut [&mut alice]);
-    assert_eq!(alice.get_texts(group), ["help", "secret"]);
-}
-
 #[test]
 fn device_that_is_linked_concurrently_with_its_users_removal_seals_nothing() {
     let relay = &mut Relay::default();

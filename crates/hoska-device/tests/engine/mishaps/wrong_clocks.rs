@@ -245,7 +245,6 @@ fn exported_removal_marks_no_saved_message_from_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "second revocation")]
 fn second_offline_revocation_does_not_move_the_time_of_the_first() {
     let (clock, relay) = (Clock::new(), &mut Relay::default());
     let [mut laptop, mut bob] =

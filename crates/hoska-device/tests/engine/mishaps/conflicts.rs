@@ -1,0 +1,81 @@
+//! Concurrent changes whose outcome a device repairs or reports.
+
+use super::*;
+
+#[test]
+fn addition_that_a_concurrent_removal_ends_is_shown_as_failed() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut carol]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    bob.remove(group, &mut carol);
+    alice.remove(group, &mut carol);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    let changes = alice.get_group(group).unwrap().queued_changes;
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| it.user_id)), [carol.get_user_id()]);
+    assert!(changes[0].error.as_ref().unwrap().contains("concurrent removal"));
+
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(bob.get_member_names(group), ["alice", "bob", "carol"]);
+    bob.remove(group, &mut carol);
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(alice.get_group(group).unwrap().queued_changes, []);
+}
+
+/// Returns a group, its creator's phone and laptop, and a second admin.
+fn create_group_of_linked_creator(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut []);
+    add_member(relay, group, &mut phone, &mut bob, Role::Admin);
+    let laptop = link_device(relay, &mut phone, "laptop");
+    (group, [phone, laptop, bob])
+}
+
+#[test]
+fn removed_creator_does_not_stay_by_an_exported_revocation() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    phone.set_role(group, laptop.get_user_id(), Role::Member).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    bob.remove(group, &mut phone);
+    relay.connect(&mut [&mut bob]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export();
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Removed);
+    lost_phones::check_is_excluded(relay, group, &mut bob, &mut laptop);
+}
+
+#[test]
+fn creator_stays_although_its_revoked_device_backdates_a_handover() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    phone.set_role(group, laptop.get_user_id(), Role::Member).unwrap();
+    bob.pull(&mut phone);
+    bob.remove(group, &mut phone);
+    bob.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(list_admin_names(&mut laptop, group), ["alice", "bob"]);
+}
+
+#[test]
+fn removed_user_is_told_although_it_opens_only_a_late_objection_to_its_removal() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    let mut carol = Peer::create_user("carol");
+    add_member(relay, group, &mut phone, &mut carol, Role::Member);
+    relay.connect(&mut [&mut bob]);
+    phone.remove(group, &mut carol);
+    relay.connect(&mut [&mut phone, &mut laptop]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    bob.create_group_with(&mut [&mut laptop]);
+    bob.send_text(group, "text");
+    relay.connect(&mut [&mut bob]);
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Removed);
+}

@@ -1,0 +1,90 @@
+//! The outcomes of concurrent changes that an honest device repairs or reports.
+
+use hoska_wire::EventId;
+
+use super::Evaluation;
+use super::ledger::ChangeIndex;
+use super::objection::Origin;
+use crate::control::Role;
+use crate::identity::UserId;
+
+impl Evaluation<'_> {
+    /// Returns true if `user` is the creator, and a member only because it has disowned the demotion
+    /// on which another admin's removal of it relies, although both events stand.
+    pub(crate) fn has_evaded_removal(&mut self, user: UserId) -> bool {
+        let (ledger, past) = (self.ledger, self.past);
+        if user != ledger.get_creator() || self.list_live_grants(user).is_empty() {
+            return false;
+        }
+        let record = ledger.get_record(user);
+        let removals = record.removals.iter().filter(|removal| past.contains(removal.change));
+        let (resignations, removals): (Vec<_>, Vec<_>) =
+            removals.partition(|removal| ledger.changes[removal.change].author.user == user);
+        removals.iter().filter(|removal| !removal.is_demotion).any(|removal| {
+            self.iter_grants(user).all(|grant| !ledger.precedes(removal.change, grant.change))
+                && !self.is_void(removal.change)
+                && resignations.iter().any(|resignation| {
+                    ledger.precedes(resignation.change, removal.change)
+                        && self.is_resignation_accepted(resignation.change)
+                })
+        })
+    }
+
+    /// Returns the deepest removal or leave of the former member `user` that stands only by a
+    /// ratification. The user may be able to open the objection and not the ratification.
+    pub(crate) fn find_ratified_removal(&mut self, user: UserId) -> Option<EventId> {
+        let ledger = self.ledger;
+        let grant = self.iter_grants(user).max_by_key(|grant| ledger.get_rank(grant))?;
+        let removals = self.iter_ending_removals(user, grant.change).map(|removal| removal.change);
+        let is_ratified = |&removal: &ChangeIndex| {
+            let mut changes = ledger.iter_authority_chain(removal);
+            changes.any(|change| !self.list_objections(change).is_empty()) && !self.is_void(removal)
+        };
+        let changes = removals.filter(is_ratified).map(|removal| &ledger.changes[removal]);
+        changes.map(|change| (change.epoch, change.id)).max().map(|(_, id)| id)
+    }
+
+    /// Returns the name and role in the grant `id` of the former member `user`, if a concurrent
+    /// removal or leave has ended it, by itself or by its repetition.
+    pub(crate) fn find_overridden_grant(
+        &mut self,
+        user: UserId,
+        id: EventId,
+    ) -> Option<(String, Role)> {
+        let ledger = self.ledger;
+        let grant = self.iter_grants(user).find(|grant| ledger.changes[grant.change].id == id)?;
+        let mut removals = ledger.get_record(user).removals.iter().filter(|it| !it.is_demotion);
+        let is_repeated = removals.any(|removal| {
+            ledger.exempt_grants.contains(&(removal.change, grant.change))
+                && !self.is_void(removal.change)
+        });
+        let mut removals = self.iter_ending_removals(user, grant.change);
+        (is_repeated || removals.all(|removal| !ledger.precedes(grant.change, removal.change)))
+            .then(|| (grant.name.to_string(), grant.role))
+    }
+
+    /// Returns true if the change `id` is void by its own user's leave or demotion of itself.
+    pub(crate) fn is_void_by_resignation(&mut self, id: EventId) -> bool {
+        self.ledger.change_indices.get(&id).is_some_and(|&change| {
+            self.list_sustained_objections(change).iter().any(|objection| {
+                matches!(objection.origin, Origin::Event { author, .. } if author == objection.user)
+            })
+        })
+    }
+
+    /// One ratification is not enough: an admin could add it to what a stolen device has backdated.
+    fn is_resignation_accepted(&mut self, resignation: ChangeIndex) -> bool {
+        let (ledger, past) = (self.ledger, self.past);
+        let disowners = Vec::from_iter(ledger.iter_disowners(resignation, past));
+        let ratifications = ledger.get_record(ledger.get_creator()).ratifications.iter();
+        let mut decisions = ratifications.filter(|ratification| {
+            past.contains(ratification.change)
+                && disowners.iter().any(|&change| ledger.precedes(change, ratification.change))
+        });
+        !self.is_void(resignation)
+            && decisions.all(|ratification| {
+                ledger.precedes(resignation, ratification.change)
+                    && !ratification.rejected.contains(&resignation)
+            })
+    }
+}
