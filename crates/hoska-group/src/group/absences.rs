@@ -15,7 +15,7 @@ impl Group {
         let changes = self.collect_changes();
         let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
         let users = self.get_current_view().members.iter().map(|member| member.user);
-        let returned_users = users.filter(|&user| self.count_removals(user) > 0);
+        let returned_users = users.filter(|&user| self.ledger.count_grants(user) > 1);
         returned_users.filter_map(|user| evaluation.find_absence(user)).collect()
     }
 

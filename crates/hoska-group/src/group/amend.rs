@@ -1,7 +1,7 @@
 //! Authors amendments: open exclusions, the decisions about them, and a group's properties.
 
-use std::sync::Arc;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hoska_wire::{Envelope, EventId, codec};
 use rand::CryptoRng;

@@ -109,13 +109,14 @@ impl Group {
         self.grant_and_restore(local, contacts, role, true, rng)
     }
 
-    /// Returns true if the user's grant stands, or a live device has built on it before the drop.
+    /// Returns true if the user's grant stands, or another live device has built on it before the drop.
     /// That is never so for a backdated grant, whose user must not gain from a later honest one.
     fn was_accepted(&self, dropped: &DroppedUser) -> bool {
         let view = self.get_current_view();
         !dropped.is_grant_void
             || self.dag.iter_nodes().any(|node| {
                 view.find_index(*node.author).is_some()
+                    && *node.author != dropped.granted_by
                     && self.follows(node.id, dropped.grant)
                     && !dropped.causes.iter().any(|&cause| self.follows(node.id, cause))
             })

@@ -30,8 +30,8 @@ impl Group {
         Some((self.build_contact(&name, &self.get_user_log(user)?), role))
     }
 
-    /// Returns true if the change `id` is void by its own user's leave or demotion of itself.
-    pub fn is_void_by_resignation(&self, id: EventId) -> bool {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).is_void_by_resignation(id)
+    /// Returns true if the change `id` is void by its own user's demotion of itself.
+    pub fn is_void_by_self_demotion(&self, id: EventId) -> bool {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).is_void_by_self_demotion(id)
     }
 }

@@ -63,11 +63,11 @@ impl Evaluation<'_> {
             .then(|| (grant.name.to_string(), grant.role))
     }
 
-    /// Returns true if the change `id` is void by its own user's leave or demotion of itself.
-    pub(crate) fn is_void_by_resignation(&mut self, id: EventId) -> bool {
+    /// Returns true if the change `id` is void by its own user's demotion of itself.
+    pub(crate) fn is_void_by_self_demotion(&mut self, id: EventId) -> bool {
         self.ledger.change_indices.get(&id).is_some_and(|&change| {
             self.list_sustained_objections(change).iter().any(|objection| {
-                matches!(objection.origin, Origin::Event { author, .. } if author == objection.user)
+                objection.origin == Origin::Event { author: objection.user, is_demotion: true }
             })
         })
     }

@@ -31,18 +31,25 @@ pub struct DroppedUser {
     pub(crate) missed_since: Vec<EventId>,
 }
 
-/// The keys that a member has missed after a void removal or leave, and that no restoration covers.
+/// The keys that a member has missed after a void grant, removal or leave, and that no restoration covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Absence {
     /// The member.
     pub user: UserId,
-    /// Whether its grant has omitted them only for want of a decision, which has rejected the removal since.
+    /// Whether its grant has omitted them only because it did not know of the drop, or of the decision
+    /// that has rejected the removal since.
     pub is_due: bool,
-    /// The removals and leaves.
+    /// The changes that have dropped it.
     pub(crate) since: Vec<EventId>,
 }
 
 impl Ledger {
+    /// Returns the change after which `cause` makes the user of `grant` miss keys. A cause further up
+    /// the authorities can be older than that grant.
+    fn to_start(&self, grant: &Grant, cause: ChangeIndex) -> ChangeIndex {
+        if self.precedes(cause, grant.change) { grant.change } else { cause }
+    }
+
     pub(crate) fn count_removals(&self, user: UserId) -> usize {
         self.get_record(user).removals.iter().filter(|removal| !removal.is_demotion).count()
     }
@@ -50,6 +57,10 @@ impl Ledger {
     /// Returns true if the event `id` has a grant of `user`.
     pub(crate) fn is_granted_by(&self, user: UserId, id: EventId) -> bool {
         self.get_record(user).grants.iter().any(|grant| self.changes[grant.change].id == id)
+    }
+
+    pub(crate) fn count_grants(&self, user: UserId) -> usize {
+        self.get_record(user).grants.len()
     }
 
     pub(crate) fn count_plain_grants(&self, user: UserId) -> usize {
@@ -80,20 +91,15 @@ impl Evaluation<'_> {
             }
         }
         // An earlier grant may have been void through an absence that a later one has not restored.
-        let grant = grants.into_iter().max_by_key(|grant| ledger.get_rank(grant))?;
+        let grant = grants.iter().copied().max_by_key(|grant| ledger.get_rank(grant))?;
         causes.extend(self.iter_ending_removals(user, grant.change).map(|removal| removal.change));
         let has_undecided_removal = !causes.iter().all(|&removal| self.is_rejected(removal));
-        for change in ledger.iter_authority_chain(grant.change) {
-            let objections = self.list_sustained_objections(change).into_iter();
-            let carriers = objections.flat_map(|objection| objection.carriers);
-            causes.extend(carriers.filter(|&carrier| !ledger.precedes(change, carrier)));
+        causes.extend(self.list_voiding_changes(grant));
+        let mut starts = Vec::from_iter(causes.iter().map(|&cause| ledger.to_start(grant, cause)));
+        if self.is_void(grant.change) {
+            starts.extend(self.list_readmitted_starts(user, grant, &grants));
         }
-        // A cause further up the authorities can be older than the user's own admission.
-        let starts = causes.iter().map(|&cause| match ledger.precedes(cause, grant.change) {
-            true => grant.change,
-            false => cause,
-        });
-        let missed_since = BTreeSet::from_iter(starts.map(|start| ledger.changes[start].id));
+        let missed_since = BTreeSet::from_iter(starts.iter().map(|&it| ledger.changes[it].id));
         let mut causes = Vec::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
         causes.sort_unstable();
         Some(DroppedUser {
@@ -108,9 +114,73 @@ impl Evaluation<'_> {
         })
     }
 
+    /// Lists the carriers of the sustained objections to `grant` and its authorities.
+    fn list_voiding_changes(&mut self, grant: &Grant) -> Vec<ChangeIndex> {
+        let (ledger, mut causes) = (self.ledger, Vec::new());
+        for change in ledger.iter_authority_chain(grant.change) {
+            let objections = self.list_sustained_objections(change).into_iter();
+            let carriers = objections.flat_map(|objection| objection.carriers);
+            causes.extend(carriers.filter(|&carrier| !ledger.precedes(change, carrier)));
+        }
+        causes
+    }
+
+    /// Lists the starts of the drops from `grants` that the void `readmission` was to restore. Its
+    /// author may have backdated it, so its `since` alone is not believed.
+    fn list_readmitted_starts(
+        &mut self,
+        user: UserId,
+        readmission: &Grant,
+        grants: &[&Grant],
+    ) -> Vec<ChangeIndex> {
+        let (ledger, mut starts) = (self.ledger, Vec::new());
+        for &grant in grants {
+            let removals = self.iter_ending_removals(user, grant.change).map(|it| it.change);
+            let causes = removals.chain(self.list_voiding_changes(grant));
+            starts.extend(causes.map(|cause| ledger.to_start(grant, cause)));
+        }
+        starts.retain(|start| {
+            ledger.get_record(user).restorations.iter().any(|(change, since)| {
+                self.past.contains(*change)
+                    && (ledger.precedes(readmission.change, *change)
+                        || ledger.precedes(*change, readmission.change))
+                    && since.contains(start)
+                    && self.is_void(*change)
+            })
+        });
+        starts
+    }
+
     /// Returns the absence of the member `user`. A later valid removal ends its earlier grants too, so
     /// an absence never spans one.
     pub(crate) fn find_absence(&mut self, user: UserId) -> Option<Absence> {
+        self.find_absence_after_removal(user).or_else(|| self.find_absence_after_void_grant(user))
+    }
+
+    /// An admin who does not know that a grant is void can promote its user or update its devices. That
+    /// accepts the user, and has no restoration.
+    fn find_absence_after_void_grant(&mut self, user: UserId) -> Option<Absence> {
+        let (ledger, live_grants) = (self.ledger, self.list_live_grants(user));
+        let mut since = BTreeSet::new();
+        for grant in self.iter_grants(user) {
+            let causes = self.list_voiding_changes(grant);
+            let is_unaware = |live: &&Grant| {
+                ledger.precedes(grant.change, live.change)
+                    && causes.iter().all(|&cause| !ledger.precedes(cause, live.change))
+            };
+            let changes = causes.iter().map(|&cause| &ledger.changes[cause]);
+            if self.iter_ending_removals(user, grant.change).next().is_none()
+                && live_grants.iter().any(is_unaware)
+                && !changes.clone().any(|cause| self.is_restored(user, &cause.past))
+            {
+                since.extend(changes.map(|cause| cause.id));
+            }
+        }
+        since.first()?;
+        Some(Absence { user, is_due: true, since: since.into_iter().collect() })
+    }
+
+    fn find_absence_after_removal(&mut self, user: UserId) -> Option<Absence> {
         let (ledger, mut causes, mut has_void_grant) = (self.ledger, BTreeSet::new(), false);
         for grant in self.iter_grants(user) {
             let mut removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));

@@ -29,12 +29,13 @@ struct StoredAnnouncement {
 
 impl Transaction<'_> {
     /// Announces and tracks the control events `ids`, which this device has just authored on
-    /// `previous_view`.
+    /// `previous_view`. With `needs_sync`, the announcements wait for a sync like the events.
     pub fn announce_events(
         &mut self,
         group: &Group,
         ids: &[EventId],
         previous_view: &View,
+        needs_sync: bool,
     ) -> Result<(), Error> {
         let (signer, mut announcements) = (self.get_signer()?, Vec::new());
         for &id in ids {
@@ -50,7 +51,9 @@ impl Transaction<'_> {
         if announcements.is_empty() {
             return Ok(());
         }
-        announcements.into_iter().try_for_each(|it| self.send_announcement(group, it))?;
+        announcements
+            .into_iter()
+            .try_for_each(|it| self.send_announcement(group, it, needs_sync))?;
         // The events move behind their announcements, because the connection can end at any time.
         ids.iter().try_for_each(|&id| self.resume_uploads(id))
     }
@@ -61,7 +64,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         let (signer, kind) = (self.get_signer()?, AnnouncementKind::UncheckedGrant);
-        self.send_announcement(group, Announcement::new(signer.as_local(), id, kind))
+        self.send_announcement(group, Announcement::new(signer.as_local(), id, kind), false)
     }
 
     /// Stores the announcement in the notice `envelope` of `group`. It can arrive before its event.
@@ -154,10 +157,17 @@ impl Transaction<'_> {
         Ok(rows.map(|(id, _)| id).collect())
     }
 
-    fn send_announcement(&mut self, group: &Group, body: Announcement) -> Result<(), Error> {
+    fn send_announcement(
+        &mut self,
+        group: &Group,
+        body: Announcement,
+        needs_sync: bool,
+    ) -> Result<(), Error> {
         let memory = &mut *self.memory;
         let notice = group.seal_announcement(&memory.secrets, body, &mut memory.environment.rng)?;
-        self.submit_notice(&notice)
+        self.queue_authored_event(&notice, needs_sync)?;
+        self.store_own_notice(&notice)?;
+        self.read_announcement(group, &notice)
     }
 
     /// Lists the announcements of the keys that have arrived and that this device cannot open. One

@@ -70,7 +70,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         let group = self.get_joined_group(topic)?;
-        self.announce_events(&group, &event_ids, &previous_view)?;
+        self.announce_events(&group, &event_ids, &previous_view, needs_sync)?;
         restored.retain(|absence| !group.list_absences().iter().any(|it| it.user == absence.user));
         for entry in group.get_current_view().iter_roster() {
             if previous_view.find_index(entry.author).is_none()
@@ -143,7 +143,7 @@ impl Transaction<'_> {
         self.store_own_notice(envelope)
     }
 
-    pub(super) fn store_own_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+    pub fn store_own_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
         if let Some(candidate) = self.offer(envelope, Source::Local)?
             && let Some(ready) = self.gate.check(candidate, [])?
         {

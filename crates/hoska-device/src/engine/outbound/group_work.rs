@@ -57,7 +57,12 @@ impl Transaction<'_> {
         if self.memory.is_synced(topic) {
             self.release_admissions(topic)?;
         }
+        let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
         self.run_queued_removals(topic)?;
+        // An exclusion requests a round. Without that wait, its review would decide as for an export.
+        if has_relays && self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
+            return Ok(());
+        }
         self.rotate_if_due(topic)?;
         self.run_review(topic)?;
         self.send_keyrings(topic)?;
@@ -77,6 +82,9 @@ impl Transaction<'_> {
         self.review_restored_drafts(topic)?;
         if self.find_blocker(topic)?.is_none() {
             self.seal_outbox(topic)?;
+        }
+        if !has_relays {
+            self.announce_unchecked_grants(topic)?;
         }
         if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
             self.memory.groups_with_work.remove(&topic);

@@ -68,7 +68,7 @@ impl Transaction<'_> {
     }
 
     /// Uploads an event that this device has authored, or keeps it with the invitations that it causes.
-    pub(super) fn queue_authored_event(
+    pub fn queue_authored_event(
         &mut self,
         envelope: &Envelope,
         needs_sync: bool,

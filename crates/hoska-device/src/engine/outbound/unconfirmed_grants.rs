@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::{AuthorError, Group, Notice, RevocationInbox, SyncProgress, UserId, seal_notice};
+use hoska_group::{AuthorError, Group, Notice, RevocationInbox, UserId, seal_notice};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
@@ -103,7 +103,7 @@ impl Transaction<'_> {
 
     /// Announces this device's grants whose invitations wait for a lookup. An export or a LAN peer
     /// takes them to members without it.
-    fn announce_unchecked_grants(&mut self, topic: Topic) -> Result<(), Error> {
+    pub(super) fn announce_unchecked_grants(&mut self, topic: Topic) -> Result<(), Error> {
         for id in self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)? {
             let query = "SELECT DISTINCT user FROM withheld_invitations WHERE topic = ?";
             let users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
@@ -117,7 +117,8 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the groups for which [`Self::invite_unconfirmed_users`] has work.
+    /// Lists the groups for which [`Self::invite_unconfirmed_users`] or
+    /// [`Self::announce_unchecked_grants`] has work.
     pub(super) fn list_groups_with_due_invitations(&self) -> Result<Vec<Topic>, Error> {
         let query = "SELECT DISTINCT topic FROM unconfirmed_grants JOIN groups USING (topic)
                      WHERE delay_ms IS NULL AND last_epoch IS NULL
@@ -126,11 +127,7 @@ impl Transaction<'_> {
     }
 
     /// Takes this device's turn, unless the group is not synced and a confirmation may be saved.
-    /// Without relays, it leaves the lookups for its own grants to the members.
     pub(super) fn invite_unconfirmed_users(&mut self, topic: Topic) -> Result<(), Error> {
-        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
-            self.announce_unchecked_grants(topic)?;
-        }
         for id in self.list_unconfirmed_grants(topic, AWAITS_TURN, None)? {
             if !self.memory.is_synced(topic) || !self.is_live_in(topic)? {
                 break;

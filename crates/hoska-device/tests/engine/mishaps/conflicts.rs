@@ -79,3 +79,45 @@ fn removed_user_is_told_although_it_opens_only_a_late_objection_to_its_removal()
     relay.connect(&mut [&mut carol]);
     assert_eq!(get_membership(&mut carol, group), Membership::Removed);
 }
+
+/// Returns a group, its creator, an offline admin, a removed admin, and the user whom that one has added.
+fn drop_user(relay: &mut Relay) -> (GroupId, [Peer; 4]) {
+    let [mut alice, mut bob, mut granter, mut carol] =
+        ["alice", "bob", "granter", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut []);
+    add_member(relay, group, &mut alice, &mut granter, Role::Admin);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    save_text(relay, group, &mut granter, "before");
+    alice.remove(group, &mut granter);
+    relay.connect(&mut [&mut alice]);
+    granter.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
+    granter.export().into_iter().for_each(|envelope| relay.store(envelope));
+    save_text(relay, group, &mut alice, "missed");
+    (group, [alice, bob, granter, carol])
+}
+
+#[test]
+fn readmission_after_a_void_one_restores_both_absences() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, _, mut carol]) = drop_user(relay);
+    relay.connect(&mut [&mut bob]);
+    bob.readmit_users(group, &[carol.get_user_id()]).unwrap();
+    alice.set_role(group, bob.get_user_id(), Role::Member).unwrap();
+    save_text(relay, group, &mut alice, "missed again");
+    bob.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut alice]);
+    alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_texts(group), ["missed", "missed again"]);
+}
+
+#[test]
+fn stale_promotion_of_a_dropped_user_restores_its_absence() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut granter, mut carol]) = drop_user(relay);
+    bob.pull(&mut granter);
+    bob.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
+    bob.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_texts(group), ["missed"]);
+}

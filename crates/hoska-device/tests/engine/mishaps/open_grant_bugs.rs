@@ -124,7 +124,6 @@ fn exported_rename_is_hidden_from_a_member_whose_removal_is_saved() {
 
 /// See `journal/bug-revived-device-acts-on-its-old-view.md`.
 #[test]
-#[should_panic = "the excluded device reads the message"]
 fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut mallory) =
