@@ -1,6 +1,6 @@
 # A removed creator returns by a stale revocation
 
-Row K3, rank 2. Status: narrowed; open for exports and modified clients.
+Row K3, rank 2. Status: narrowed; open until the creator's device has synced, and for modified clients.
 
 **Found by** the simulator.
 
@@ -11,4 +11,12 @@ Row K3, rank 2. Status: narrowed; open for exports and modified clients.
 **Two histories have the same events:** a thief steps down with the creator's phone and its accomplice removes the creator, whose laptop revokes the phone offline; or the creator steps down, is removed, and revokes on its old view.
 Each of the [five rules that were tried](open-exclusions.md) gives the group to the thief in the first or to the removed creator in the second, and either one reads on. Only the recovery key tells them apart, so a leave with it is final.
 
-**Test.** Expected to fail: `open-violations/creator-returns-by-an-exported-revocation`, with all four seeds.
+**The creator repeats the removal.** Its first sync does divide the histories, as for every other event of a revoked device: a step-down that was saved by then is ratified. If the step-down and the removal stand, the creator's device leaves.
+No stored event is judged differently. Every ratification must accept the step-down, or an admin could add one for a step-down that a thief has backdated.
+
+**What remains.** Members seal for the creator between the upload of its revocation and that leave: for seconds, or until it connects if a courier uploads. Letting members wait meanwhile was rejected,
+because nobody can remove a creator who never returns, and the group would be blocked for good. A disowned leave without a removal is not repeated: that is the documented undo.
+
+**Cost.** A thief whose handover and removal are saved before the owner's sync keeps the group, as it does against a connected owner.
+
+**Tests.** `removed_creator_does_not_stay_by_an_exported_revocation` and `creator_stays_although_its_revoked_device_backdates_a_handover` in `mishaps/conflicts.rs`, which also has the expected failure.

@@ -22,4 +22,7 @@ link. A lookup that ends with only one path still counts as answered. A leave wi
 A member that [takes over an unconfirmed grant](bug-joiner-is-never-invited.md) looks up its users. So a revoked device in an exported addition is excluded once a member has been connected for its turn, even if the admin never connects. Holding
 every member's drafts until a confirmation would close the rest for connected senders, but each would then wait for a lookup after every addition whose confirmation is in flight, or 250 lookups after a roster.
 
-**Tests.** Expected to fail: `saved_revocation_binds_a_member_right_after_…` and `exported_addition_shows_a_revoked_device_…`. Passing: `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.
+So the exporter now [announces](bug-newer-member-misses-a-stale-exclusion.md#announcements) a create or grant that leaves it without a lookup, and only then do members wait for their own. That costs each connected member one lookup per such user.
+K6 has no fix: the file has a wrap for each device in the contact, and its bytes are the same whether or not a revocation exists elsewhere.
+
+**Tests.** `saved_revocation_binds_…` in `mishaps/announcements.rs`. Expected to fail: `exported_addition_shows_a_revoked_device_…`. Passing: `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.

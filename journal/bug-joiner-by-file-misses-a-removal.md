@@ -1,6 +1,6 @@
 # A joiner cannot open a concurrent removal, and seals for its target
 
-Rows K7 and K8, ranks 2 and 1. Status: fixed for grants that go through relays; open for files and LAN peers.
+Rows K7 and K8, ranks 2 and 1. Status: fixed, unless an earlier release made the removal.
 
 **Found by** the check of [mishaps](membership-mishaps.md).
 
@@ -17,4 +17,6 @@ Staying silent in the first means staying silent in the second, for as long as n
 removals in the clear would show them to relays, and would not stop the forgery. The joiner therefore sends, and the first earlier member that connects opens the removal to it. The same holds for a leave that is exported or has the
 recovery key, which cannot wait.
 
-**Tests.** `offline_promotion_follows_the_saved_removals`. Expected to fail: `saved_removal_binds_the_joiner_of_an_exported_grant_…` in `mishaps/open_grant_bugs.rs`.
+That argument assumed that the remover publishes nothing else. A signed [announcement](bug-newer-member-misses-a-stale-exclusion.md#announcements) tells the two histories apart, and the joiner now waits in the first.
+
+**Tests.** `offline_promotion_follows_the_saved_removals` and `mishaps/announcements.rs`.

@@ -26,7 +26,7 @@ One outside the frontier was replaced only once per user, because each replaceme
 
 **Cost.** An excluded device that sets its clock back is unmarked until the final cutoff, which a group without relays never gets. A cutoff has about 45 more bytes.
 An independent tester (a model) showed this with a clock that is an hour slow; `repro/history/slow_clock_leaves_late_messages_unmarked` is an expected failure. That message has the same
-bytes as one that was saved an hour before the removal. The fix stays, because the old rule hid saved alarms with correct clocks. A second offline revocation before an export also moves the time for the first.
+bytes as one that was saved an hour before the removal. The fix stays, because the old rule hid saved alarms with correct clocks. A second offline revocation before an export also moved the time for the first; each revocation now has its own time and `Cutoff` item.
 
 **What remains of K26.** A saved message is marked until an admin's next sync if its time is not below the second of the exclusion, as from a fast clock. It has the same bytes as a later message from a correct clock.
 The [users whom the target has added](bug-joiners-of-an-excluded-admin-are-marked.md) are fixed.

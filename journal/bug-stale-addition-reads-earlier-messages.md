@@ -1,6 +1,6 @@
 # The joiner of a stale device reads messages from before its addition
 
-Row K12, rank 2. Status: fixed for grants that go through relays; open for files and LAN peers.
+Row K12, rank 2. Status: fixed for grants that go through relays and after a self-demotion; open for files after other exclusions.
 
 **Found by** the random histories of the engine's tests.
 
@@ -11,4 +11,9 @@ Row K12, rank 2. Status: fixed for grants that go through relays; open for files
 **Two histories have the same events if the grant is exported:** the sibling added the user before the demotion and the messages, and the file arrived late; or it did so afterwards. No event orders them, and the author chooses
 its clock. Withholding the interval would lose the messages of the honest joiner in the first, whom an admin did add.
 
-**Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`. Its exported variant in `mishaps/open_grant_bugs.rs` is expected to fail.
+**After a self-demotion** there is a third outcome. The exporter [announces](bug-newer-member-misses-a-stale-exclusion.md#announcements) its grant as unchecked, and no admin ratifies it. The joiner is dropped and told, and an admin
+chooses between a readmission and an addition without the interval. A plain addition used to restore it too, because the demoted granter's own key counted as a live device's acceptance.
+
+I applied the same rule to leaves, and `leave_from_a_stale_sibling_loses_nothing` failed: a stale leave then drops everyone whom its user had added by file. That case stays open. The cost for a stale self-demotion is the same drop.
+
+**Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the expected failure for a leave.

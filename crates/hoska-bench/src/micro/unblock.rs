@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hoska_device::model::MAX_PAGE_LENGTH;
 use hoska_device::{Engine, Environment};
-use hoska_wire::Envelope;
+use hoska_wire::{Envelope, Seal};
 use rand::seq::SliceRandom;
 
 use super::conversation::{Conversation, verify_history};
@@ -42,6 +42,8 @@ pub async fn run(options: &Options, directory: &Path) -> Result<()> {
             .send_messages(messages / rotations + u32::from(rotation < messages % rotations))?;
     }
     let mut events = conversation.events[known_count..].to_vec();
+    // A notice depends on no key, so it is never held.
+    events.retain(|event| !matches!(event.header().seal, Seal::Inbox { .. }));
     let first_key = events.iter().position(|event| event.key_seal().is_some());
     let key_event = events.remove(first_key.context("no rotation happened")?).bytes().clone();
     events.shuffle(&mut derive_rng(0, "arrival order", 0));

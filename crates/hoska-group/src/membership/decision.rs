@@ -155,10 +155,10 @@ impl<'a> Evaluation<'a> {
         if revives_nothing {
             return plan;
         }
-        let has_senior_grant = decisions.iter().any(|decision| decision.has_senior_grant);
         for &user in ledger.users.keys() {
-            // Only a removal in the frontier gets a cutoff, and a grant that stays void brings in none.
-            for grant in self.iter_grants(user).filter(|_| has_senior_grant) {
+            // Whoever applies the ratification must have the removals that end a revived grant. Only a
+            // removal in the frontier gets a cutoff, and a grant that stays void brings in none.
+            for grant in self.iter_grants(user) {
                 if self.is_void(grant.change) && !lenient.is_void(grant.change) {
                     let removals = self.iter_ending_removals(user, grant.change);
                     plan.required.extend(removals.map(|removal| ledger.changes[removal.change].id));

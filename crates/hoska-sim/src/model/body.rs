@@ -105,7 +105,7 @@ pub enum Notice {
     Withdrawal { group: Id, cause: Id },
     Confirmation { _grants: Vec<Id> },
     LinkRefusal,
-    Announcement { id: Id, kind: u8, log: Log },
+    Announcement { id: Id, kind: u8, _log: Log },
 }
 
 /// The payload of [`Notice::Extension`].

@@ -156,10 +156,12 @@ impl Simulation {
                 return Ok(());
             }
             let users = if is_admin { &view.admins } else { &view.members };
+            let changes = self.engine(device).get_group(Topic(topic.0))?.queued_changes;
             ensure!(
-                users.contains(&user),
+                users.contains(&user)
+                    || changes.iter().any(|it| it.user_id.0 == user.0 && it.error.is_some()),
                 Soundness,
-                "the grant of {user:?} by device {device} had no effect"
+                "the grant of {user:?} by device {device} had no effect, and shows no error"
             );
             check_roster(self, device, group, &revoked)?;
         }

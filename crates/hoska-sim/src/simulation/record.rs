@@ -178,6 +178,24 @@ impl Record {
         self.outcomes.get(&id) == Some(&Change::Applied)
     }
 
+    /// Lists the received keys of `topic` that have no wrap for the device, and under which a received
+    /// notice announces a removal or leave. What the device seals depends on them.
+    pub fn list_announced_keys(&self, history: &History, topic: Id) -> Vec<Id> {
+        let events = self.received_ids.iter().filter_map(|&id| history.find_event(id));
+        let keys =
+            events.filter(|event| event.topic == topic).filter_map(|event| match event.body {
+                Body::Notice { notice: Notice::Announcement { id, kind: 0, .. }, .. } => Some(id),
+                _ => None,
+            });
+        keys.filter(|&id| self.received_ids.contains(&id) && !history.has_wrap(id, self.author))
+            .collect()
+    }
+
+    /// Returns whether the device has not applied one of [`Self::list_announced_keys`].
+    pub fn lacks_announced_key(&self, history: &History, topic: Id) -> bool {
+        self.list_announced_keys(history, topic).into_iter().any(|id| !self.is_applied(id))
+    }
+
     /// Returns whether `id` satisfies its dependents.
     pub fn is_settled(&self, id: Id) -> bool {
         matches!(self.outcomes.get(&id), Some(Change::Applied | Change::Opaque))

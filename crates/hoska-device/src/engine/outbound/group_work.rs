@@ -75,6 +75,7 @@ impl Transaction<'_> {
         self.restore_due_absences(topic)?;
         self.share_requested_keys(topic)?;
         self.invite_unconfirmed_users(topic)?;
+        self.announce_unchecked_grants(topic)?;
         // An export merges only the branches that this device has, so it releases none.
         if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
             self.release_invitations(topic)?;
@@ -82,9 +83,6 @@ impl Transaction<'_> {
         self.review_restored_drafts(topic)?;
         if self.find_blocker(topic)?.is_none() {
             self.seal_outbox(topic)?;
-        }
-        if !has_relays {
-            self.announce_unchecked_grants(topic)?;
         }
         if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
             self.memory.groups_with_work.remove(&topic);
@@ -202,6 +200,7 @@ impl Transaction<'_> {
             let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
             if change_position.is_some_and(|position| position < next_position) {
                 self.seal_first_change(topic)?;
+                self.announce_unchecked_grants(topic)?;
                 return self.update_invitee_inboxes(topic);
             }
             let Some((position, id, draft)) = next.filter(|_| byte_count < max_bytes) else {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::{AuthorError, Group, Notice, RevocationInbox, UserId, seal_notice};
+use hoska_group::{AuthorError, Group, Notice, RevocationInbox, SyncProgress, UserId, seal_notice};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Error;
@@ -104,6 +104,9 @@ impl Transaction<'_> {
     /// Announces this device's grants whose invitations wait for a lookup. An export or a LAN peer
     /// takes them to members without it.
     pub(super) fn announce_unchecked_grants(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly {
+            return Ok(());
+        }
         for id in self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)? {
             let query = "SELECT DISTINCT user FROM withheld_invitations WHERE topic = ?";
             let users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;

@@ -219,3 +219,17 @@ fn exported_addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_messa
     joiner.deliver(relay.envelopes.clone());
     assert_eq!(joiner.get_texts(group), ["welcome"]);
 }
+
+#[test]
+#[should_panic(expected = "K12")]
+fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut phone, mut member]) = create_group_with_two_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    leave_group(&mut phone, group);
+    relay.connect(&mut [&mut phone]);
+    save_text(relay, group, &mut member, "secret");
+    let mut joiner = export_addition(relay, group, &mut laptop);
+    relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(joiner.get_texts(group), NO_TEXTS, "K12");
+}

@@ -121,3 +121,19 @@ fn stale_promotion_of_a_dropped_user_restores_its_absence() {
     relay.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(carol.get_texts(group), ["missed"]);
 }
+
+#[test]
+#[should_panic(expected = "K3")]
+fn saved_removal_of_the_creator_binds_before_its_revoking_device_connects() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    phone.set_role(group, laptop.get_user_id(), Role::Member).unwrap();
+    relay.connect(&mut [&mut phone, &mut bob]);
+    bob.remove(group, &mut phone);
+    relay.connect(&mut [&mut bob]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
+    save_text(relay, group, &mut bob, "secret");
+    laptop.deliver(relay.envelopes.clone());
+    assert_eq!(laptop.get_texts(group), NO_TEXTS, "K3");
+}

@@ -116,7 +116,16 @@ impl<'a> Recipient<'a> {
             Item::Draft(index) => {
                 let call = &self.simulation.sends[index];
                 let drop_time = self.get_record().drop_times.get(&call.group).copied();
-                self.compute_seal_deadline(call.time.max(drop_time.unwrap_or_default()))
+                let deadline =
+                    self.compute_seal_deadline(call.time.max(drop_time.unwrap_or_default()));
+                let history = &self.simulation.history;
+                let mut keys =
+                    self.get_record().list_announced_keys(history, call.group).into_iter();
+                deadline.and_then(|deadline| {
+                    keys.try_fold(deadline, |latest, id| {
+                        Some(latest.max(self.get_deadline(Item::Event(id))?))
+                    })
+                })
             }
         };
         self.deadlines.insert(item, deadline);
