@@ -226,6 +226,10 @@ pub trait Replica {
     /// `None` is no limit, because the device is not dialing.
     fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>);
 
+    /// Returns the groups whose earlier attempts no longer count, because they have got their first
+    /// draft or are being exported.
+    fn take_groups_to_redial(&mut self) -> BTreeSet<Topic>;
+
     /// Records whether two disjoint paths with complete holders have confirmed that the device has
     /// the topic's control events and all messages that it may read. Unlike
     /// [`Replica::set_control_synced`], no timeout replaces that.

@@ -68,6 +68,8 @@ pub struct Memory {
     pub are_relays_unreachable: bool,
     /// If set, LAN peers stand in for relays in these groups only.
     pub redialed_groups: Option<BTreeSet<Topic>>,
+    /// See [`Self::restart_redial`].
+    pub groups_to_redial: BTreeSet<Topic>,
     /// Set during [`super::Engine::run_with_sync_check`].
     pub has_sync_check: bool,
     /// The followed topics that [`Self::is_synced`] has found outdated.
@@ -128,6 +130,7 @@ impl Memory {
             sync_clock: SyncClock::default(),
             are_relays_unreachable: false,
             redialed_groups: None,
+            groups_to_redial: BTreeSet::new(),
             has_sync_check: false,
             outdated_topics: RefCell::default(),
             peer_synced_topics: BTreeMap::new(),
@@ -207,6 +210,15 @@ impl Memory {
     pub fn has_failed_redial(&self, topic: Topic) -> bool {
         self.are_relays_unreachable
             && self.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic))
+    }
+
+    /// Makes `topic` wait for new attempts to reach relays. Those for its earlier work do not show
+    /// whether the uplink has returned since.
+    pub fn restart_redial(&mut self, topic: Topic) {
+        if let Some(groups) = &mut self.redialed_groups {
+            groups.remove(&topic);
+            self.groups_to_redial.insert(topic);
+        }
     }
 
     /// Returns the next synced group of `groups_with_work`, in turn.

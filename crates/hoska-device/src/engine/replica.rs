@@ -135,6 +135,10 @@ impl Replica for Engine {
         self.memory.redialed_groups = groups;
     }
 
+    fn take_groups_to_redial(&mut self) -> BTreeSet<Topic> {
+        std::mem::take(&mut self.memory.groups_to_redial)
+    }
+
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool) {
         if is_confirmed {
             self.memory.confirmed_topics.insert(topic);

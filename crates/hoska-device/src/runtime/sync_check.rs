@@ -1,5 +1,6 @@
 //! Delays the calls that seal events until their groups are synced.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Device;
@@ -15,17 +16,35 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Device {
     /// Like [`Self::call`], but `operation` seals only in groups that are synced or whose relays are
-    /// unreachable. It is rolled back and repeated until then, for at most [`SYNC_TIMEOUT`].
+    /// unreachable. It is rolled back and repeated until then, for at most [`SYNC_TIMEOUT`] per group.
     pub(crate) async fn call_synced<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        let start_time = Instant::now();
+        self.restart_redials().await?;
+        self.repeat_until_synced(operation).await
+    }
+
+    /// Call it once before the [`Self::repeat_until_synced`] calls of one request.
+    pub(crate) async fn restart_redials(&self) -> Result<(), Error> {
+        self.call(|engine| {
+            engine.restart_redials();
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) async fn repeat_until_synced<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut start_times = BTreeMap::new();
         loop {
             let operation = operation.clone();
             let result = self.call(|engine| engine.run_with_sync_check(operation)).await;
             let Err(Error::NotSynced(group_id)) = result else { return result };
             let is_ready = move |engine: &mut Engine| engine.prepare_sealing(group_id);
+            let start_time = start_times.entry(group_id).or_insert_with(Instant::now);
             match SYNC_TIMEOUT.checked_sub(start_time.elapsed()) {
                 Some(timeout) if self.poll_condition(timeout, is_ready).await? => {}
                 _ => return result,

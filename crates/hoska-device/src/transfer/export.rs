@@ -66,15 +66,16 @@ impl Exporter {
         after: Sequence,
         has_checksums: bool,
     ) -> Result<Self, Error> {
+        device.restart_redials().await?;
         // One batch per call lets deliveries continue while many drafts are sealed. The bound
         // covers a catch-up or a sender that never pauses; `start_export` does what remains.
         for _ in 0..MAX_PREPARATION_STEPS {
-            if !device.call_synced(Engine::prepare_export).await? {
+            if !device.repeat_until_synced(Engine::prepare_export).await? {
                 break;
             }
         }
         let (cursor, sequence) = device
-            .call_synced(move |engine| {
+            .repeat_until_synced(move |engine| {
                 Ok((engine.start_export(after)?, engine.get_feed_sequence()))
             })
             .await?;

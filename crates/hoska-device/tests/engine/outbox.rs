@@ -185,3 +185,14 @@ fn idempotency_key_covers_both_groups_of_a_direct_conversation() {
     let ids = groups.map(|group| alice.queue_draft(group, message.clone()));
     assert!(ids[0] == ids[1] && ids[0] != ids[2], "{ids:?}");
 }
+
+#[test]
+fn export_that_ends_after_its_preparation_keeps_the_work_for_a_sync() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    alice.queue_draft(group, build_message("welcome"));
+    while alice.prepare_export().unwrap() {}
+    assert_eq!(alice.get_texts(group), ["welcome"]);
+    assert!(alice.get_groups_with_drafts().contains(&group), "the invitation is never released");
+}

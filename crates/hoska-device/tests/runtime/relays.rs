@@ -349,3 +349,15 @@ async fn export_seals_drafts_once_no_relay_has_answered() {
     wait_until(async || Exporter::start(device.clone(), 0, false).await.is_ok()).await;
     assert_eq!(count_messages(&device, group).await, 1);
 }
+
+#[tokio::test]
+async fn export_does_not_rely_on_the_failed_attempts_for_an_earlier_draft() {
+    let fixture = Fixture::new();
+    let device = fixture.start_device("ana", DeviceOptions::default());
+    send_messages(&device, create_group(&device, &[]).await, 1).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    // New attempts take 2.5 s if they are refused.
+    let start_time = std::time::Instant::now();
+    wait_until(async || Exporter::start(device.clone(), 0, false).await.is_ok()).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(2));
+}

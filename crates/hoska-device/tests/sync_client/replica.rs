@@ -32,6 +32,7 @@ pub struct MemoryReplica {
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub resume_time: SyncTime,
     pub are_relays_unreachable: bool,
+    pub groups_to_redial: BTreeSet<Topic>,
     pub redialed_groups: Option<BTreeSet<Topic>>,
     pub confirmed_topics: BTreeSet<Topic>,
     pub groups_with_drafts: BTreeSet<Topic>,
@@ -65,6 +66,7 @@ impl MemoryReplica {
             sync_times: BTreeMap::new(),
             resume_time: SyncTime::ZERO,
             are_relays_unreachable: false,
+            groups_to_redial: BTreeSet::new(),
             redialed_groups: None,
             clock_time: SyncTime::ZERO,
             confirmed_topics: BTreeSet::new(),
@@ -236,6 +238,10 @@ impl Replica for MemoryReplica {
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         self.sync_times.remove(&topic);
         self.sync_times.extend(time.map(|time| (topic, time)));
+    }
+
+    fn take_groups_to_redial(&mut self) -> BTreeSet<Topic> {
+        std::mem::take(&mut self.groups_to_redial)
     }
 
     fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>) {

@@ -447,6 +447,25 @@ fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
 }
 
 #[test]
+fn first_draft_does_not_share_the_redial_of_earlier_work() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
+    world.cut_connections(author);
+    world.run_for(2 * PROMISE);
+    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.run_for(Duration::from_secs(7));
+    assert!(can_peers_stand_in(&world, author, history.topic));
+
+    world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
+    world.get_replica(author).groups_to_redial.insert(history.topic);
+    world.run_for(Duration::from_micros(1));
+    world.run_until(PROMISE, |world| {
+        assert!(!can_peers_stand_in(world, author, history.topic));
+        can_seal(world, author, history.topic)
+    });
+}
+
+#[test]
 fn attempt_that_follows_a_draft_is_kept_until_peers_stand_in() {
     for outage_seconds in 20..40 {
         let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);

@@ -152,8 +152,9 @@ impl Transaction<'_> {
         let follows_leave = !precedes_leave && self.has_queued_leave(topic)?;
         let refusal = refusal.or(follows_leave.then_some(FOLLOWS_LEAVE));
         let is_urgent = sends.iter().any(|(message, _)| message.urgent);
+        let is_first = self.prepare_outbox_entry(topic)?;
         let can_seal = self.is_ready_to_seal(topic)?
-            && !self.has_outbox_entries(topic)?
+            && is_first
             && (is_urgent || refusal.is_some() || !self.sync_if_rotation_is_expected(topic)?);
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.

@@ -176,6 +176,15 @@ impl Transaction<'_> {
             || self.gate.has_row("SELECT 1 FROM relay_contacts", [])?)
     }
 
+    /// Call it before adding to the group's outbox. Returns whether that is empty.
+    pub(super) fn prepare_outbox_entry(&mut self, topic: Topic) -> Result<bool, Error> {
+        let is_empty = !self.has_outbox_entries(topic)?;
+        if is_empty {
+            self.memory.restart_redial(topic);
+        }
+        Ok(is_empty)
+    }
+
     pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
         let query = formatcp!(
             "SELECT 1 FROM operations WHERE topic = ?1 AND {IS_QUEUED}

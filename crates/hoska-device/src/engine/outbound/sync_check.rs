@@ -30,6 +30,13 @@ impl Engine {
         self.request_sync_unless(group_id, |transaction| Ok(!transaction.awaits_relays(group_id)?))
     }
 
+    /// Discards the failed attempts to reach relays, because the uplink may have returned before a call.
+    pub(crate) fn restart_redials(&mut self) {
+        for topic in self.memory.redialed_groups.clone().unwrap_or_default() {
+            self.memory.restart_redial(topic);
+        }
+    }
+
     /// Runs `operation`, whose transactions fail with [`Error::NotSynced`] instead of sealing an event
     /// in a group that can still be compared with relays.
     pub(crate) fn run_with_sync_check<T>(

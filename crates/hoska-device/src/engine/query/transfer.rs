@@ -34,25 +34,51 @@ pub struct ExportCursor {
 }
 
 impl Engine {
-    /// Commits one bounded batch of the work that precedes an export, and returns whether there was
-    /// any. Calling it until there is none keeps [`Engine::start_export`] short.
+    /// Commits one bounded batch of a cascade or an outbox, and returns whether there was any. Calling
+    /// it until there is none keeps [`Engine::start_export`] short. No export has to follow.
     pub fn prepare_export(&mut self) -> Result<bool, Error> {
-        // A held removal that is ready to be applied must bind the drafts.
         if self.gate.get_counts().pending > 0 {
             return self.run_pending_work().map(|()| true);
         }
-        let Some(&topic) = self.memory.groups_with_work.first() else { return Ok(false) };
-        self.transact(|transaction| transaction.run_group_work_step(topic)).map(|()| true)
+        self.transact(|transaction| {
+            for topic in transaction.memory.groups_with_work.clone() {
+                if transaction.has_outbox_entries(topic)?
+                    && transaction.find_blocker(topic)?.is_none()
+                {
+                    transaction.run_group_work_step(topic)?;
+                    // Its other work may still wait for a sync.
+                    transaction.memory.groups_with_work.insert(topic);
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 
     /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
     pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
         self.check_sequence(after)?;
         self.transact(|transaction| transaction.load_group_work())?;
-        while self.prepare_export()? {}
+        let topics = self.memory.groups_with_work.clone();
+        let result = self.finish_group_work();
+        if result.is_err() {
+            self.memory.groups_with_work.extend(topics);
+        }
         // What the export has sealed can leave work for the next sync.
-        self.transact(|transaction| transaction.load_group_work())?;
+        result.and(self.transact(|transaction| transaction.load_group_work()))?;
         Ok(ExportCursor { held: Some(None), completed: Some(None), after, last_sequence: 0 })
+    }
+
+    /// Does the work of every group, synced or not, and so empties `groups_with_work`.
+    fn finish_group_work(&mut self) -> Result<(), Error> {
+        loop {
+            // A held removal that is ready to be applied must bind the drafts.
+            while self.gate.get_counts().pending > 0 {
+                self.run_pending_work()?;
+            }
+            let Some(&topic) = self.memory.groups_with_work.first() else { return Ok(()) };
+            self.transact(|transaction| transaction.run_group_work_step(topic))?;
+        }
     }
 
     /// Reads the next page of an export, which is empty at the end.

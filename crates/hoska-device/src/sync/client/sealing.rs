@@ -63,12 +63,15 @@ impl Client {
             self.links.restart_attempts();
         }
         // A device that was suspended has not dialed meanwhile.
-        let outage = self.outage.take().filter(|outage| {
+        let mut outage = self.outage.take().filter(|outage| {
             step_time - outage.step_time < MAX_SYNC_AGE
                 && replica.get_resume_time() <= outage.step_time
         });
         if is_silent && !self.links.is_offline {
             replica.monitor_suspensions();
+        }
+        for topic in replica.take_groups_to_redial() {
+            outage.iter_mut().for_each(|outage| _ = outage.redials.remove(&topic));
         }
         let groups = replica.get_groups_with_drafts();
         let find_redial = |topic| outage.as_ref()?.redials.get(topic).copied();
