@@ -165,6 +165,10 @@ impl From<hoska_group::AuthorError> for Error {
     }
 }
 
+pub(crate) fn is_storage_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+}
+
 impl Error {
     pub(crate) fn from_argument(parameter: &'static str, reason: impl ToString) -> Self {
         Self::InvalidArgument { parameter, reason: reason.to_string() }
@@ -209,9 +213,7 @@ impl Error {
             | Self::StoreExists(_)
             | Self::StoreLocked(_) => ErrorCategory::Conflict,
             Self::QuotaExceeded { .. } | Self::StorageFull => ErrorCategory::StorageFull,
-            Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
-                ErrorCategory::StorageFull
-            }
+            Self::Io { source, .. } if is_storage_full(source) => ErrorCategory::StorageFull,
             Self::Store(error)
                 if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DiskFull) =>
             {

@@ -7,6 +7,7 @@
 
 use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
+use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
 
 use super::Engine;
 use super::group_commit::WORK_RETRY_DELAY;
@@ -163,6 +164,13 @@ impl Engine {
             self.memory.groups_with_work.extend(groups_with_work);
             self.memory.groups_awaiting_lookups.extend(groups_awaiting_lookups);
             self.memory.clear_caches();
+        }
+        // SQLite reports an exceeded quota as a failed write.
+        if matches!(&result, Err(Error::Store(cause))
+            if matches!(cause.sqlite_extended_error_code(), Some(SQLITE_FULL | SQLITE_IOERR_WRITE)))
+            && self.reserve.detect_quota()
+        {
+            result = Err(Error::StorageFull);
         }
         if result.as_ref().is_err_and(|error| error.category() == ErrorCategory::StorageFull)
             && let Err(error) = self.recover_space()

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 
 use super::{database, sqlite};
 use crate::Error;
+use crate::error::is_storage_full;
 use crate::model::{MAX_ATTACHMENT_SIZE, MAX_COMPOSITION_SIZE};
 
 const FILE_NAME: &str = "reserve";
@@ -31,6 +32,9 @@ const MAX_SEALED_SIZE: u64 = (4 << 20) + MAX_ATTACHMENT_SIZE as u64;
 const GROWTH_PER_DRAFT: u64 = 1 << 10;
 /// Sealing a whole composition frees its pages, and writes its events to the WAL and the file.
 const MIN_ERASURE_SIZE: u64 = RESERVE_SIZE + 3 * MAX_COMPOSITION_SIZE as u64;
+
+/// More free space than this changes no decision.
+const MAX_PROBED_SIZE: u64 = 2 * MIN_ERASURE_SIZE;
 
 /// How much of the reserve a transaction may use to add pages to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +73,8 @@ pub struct Reserve {
     pub size_at_refusal: Option<u64>,
     /// Whether commits overwrite the pages that they free.
     is_erasing: Option<bool>,
+    /// Whether the file system has refused space that it reports as free, as under a quota.
+    has_quota: bool,
 }
 
 impl Space {
@@ -133,7 +139,7 @@ impl Reserve {
         let mut options = File::options();
         options.write(true).create(true).truncate(false).mode(0o600);
         let file = match sqlite::is_on_disk(connection).then(|| options.open(&path)).transpose() {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
+            Err(error) if is_storage_full(&error) => None,
             result => result.map_err(|source| Error::from_io(&path, source))?,
         };
         let mut reserve = Self {
@@ -144,9 +150,22 @@ impl Reserve {
             unmeasured_size: 0,
             size_at_refusal: None,
             is_erasing: None,
+            has_quota: false,
         };
+        reserve.detect_quota();
         reserve.refill(connection)?;
         Ok(reserve)
+    }
+
+    /// Returns whether less can be allocated than is reported as free. Measurements then allocate too.
+    pub fn detect_quota(&mut self) -> bool {
+        let detect = |file| -> io::Result<bool> {
+            let expected_size = get_free_size(file)?.min(2 * RESERVE_SIZE);
+            Ok(probe_free_size(file, expected_size)? + GRANULARITY < expected_size)
+        };
+        let has_quota = self.file.as_ref().is_some_and(|file| detect(file).unwrap_or(false));
+        self.has_quota |= has_quota;
+        has_quota
     }
 
     pub fn get_database_path(&self) -> &Path {
@@ -164,7 +183,10 @@ impl Reserve {
                 store_size,
                 sealing_size,
                 checkpoint_size: store_size.saturating_sub(self.database_path.metadata()?.len()),
-                free_size: get_free_size(file)?,
+                free_size: match self.has_quota {
+                    true => probe_free_size(file, MAX_PROBED_SIZE)?,
+                    false => get_free_size(file)?,
+                },
                 reserved_size: get_allocated_size(file)?,
             })
         };
@@ -299,13 +321,29 @@ fn get_free_size(file: &File) -> io::Result<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
+/// Returns the free size up to `max_size`, by extending `file` and truncating it again.
+fn probe_free_size(file: &File, max_size: u64) -> io::Result<u64> {
+    let (length, reported_size) = (file.metadata()?.len(), get_free_size(file)?.min(max_size));
+    let (mut size, mut step) = (0, reported_size);
+    while size < reported_size && step >= SLACK_SIZE / 8 {
+        match fallocate(file, FallocateFlags::empty(), length + size, step) {
+            Ok(()) => size += step,
+            Err(Errno::NOSPC | Errno::DQUOT) => {}
+            Err(_) => size = reported_size,
+        }
+        step /= 2;
+    }
+    file.set_len(length).map(|()| size)
+}
+
 fn get_allocated_size(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.blocks() * 512)
 }
 
 /// Shrinks `file` until `size` bytes and [`SLACK_SIZE`] are free, or until it is empty.
 fn release_space(file: &File, size: u64) -> io::Result<()> {
-    let missing_size = (size + SLACK_SIZE).saturating_sub(get_free_size(file)?);
+    let missing_size =
+        (size + SLACK_SIZE).saturating_sub(probe_free_size(file, size + SLACK_SIZE)?);
     if missing_size == 0 {
         return Ok(());
     }
@@ -317,7 +355,7 @@ fn release_space(file: &File, size: u64) -> io::Result<()> {
 /// Leaves [`SLACK_SIZE`] free, unless the file had that space before it was released.
 fn resize_file(file: &File, target_size: u64, previous_size: u64) -> io::Result<()> {
     let allocate = |size| allocate_file(file, size);
-    let max_size = get_free_size(file)? + get_allocated_size(file)?;
+    let max_size = probe_free_size(file, target_size)? + get_allocated_size(file)?;
     // ext4 allocates what it can, which for the superuser is more than the free size. tmpfs
     // allocates all or nothing.
     let result =
