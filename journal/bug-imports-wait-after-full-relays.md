@@ -1,6 +1,6 @@
 # Imports wait for minutes after full relays have space again
 
-Row: new, rank 2. Status: partly fixed.
+Row: new, rank 2. Status: fixed.
 
 **Found by** an independent tester (a model) of recorded histories.
 
@@ -10,8 +10,9 @@ Row: new, rank 2. Status: partly fixed.
 
 **Fix.** One refused batch of each topic with imports keeps retrying, as for the device's own events. When it is saved, the rounds restart.
 
-**Open.** In one of two runs, one device still showed an unsaved import after 90 s. That is not traced. The messages were delivered.
+That left one device waiting for over 90 s in some runs. Ending the backoff at every newly saved upload was not enough. A trace showed that all paths shared one backoff, which grew with
+each path and outlasted their connections: after 11 s, the next round was 169 s away. Each path now has its own.
 
-**Cost.** One batch per such topic every 3 s while all relays are full.
+**Cost.** One batch per such topic every 3 s while all relays are full. Events that no relay accepts are offered more often after each connection.
 
 **Tests.** `import_is_delivered_and_confirmed_soon_after_full_relays_have_space`, and `repro/history/unsaved_imports_stays_set_after_full_relays`, which depends on timing.

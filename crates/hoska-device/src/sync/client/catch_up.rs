@@ -18,6 +18,9 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         self.history.advance(replica, &mut self.links, now)?;
+        for (topic, ids) in std::mem::take(&mut self.publisher.saved_imports) {
+            self.reconciler.record_saved_imports(topic, ids, now);
+        }
         let find_published_class = |topic| match self.subscriptions.has_imports(topic) {
             // The device's own sends may never pause, and a repair skips those that are queued.
             true => self.publisher.find_repaired_class(topic),

@@ -67,6 +67,8 @@ pub(super) struct Publisher {
     unblocked_topics: BTreeSet<Topic>,
     /// The topics whose repairs may contain imports, which no other member would upload.
     pub imported_topics: BTreeSet<Topic>,
+    /// The repairs of those topics that have got two receipts, until the client takes them.
+    pub saved_imports: Vec<(Topic, Vec<EventId>)>,
     /// The topics of the batches that were saved since the client has last taken this.
     pub saved_topics: BTreeSet<Topic>,
     /// When to continue, if this dispatch has loaded or skipped its share.
@@ -104,6 +106,7 @@ impl Publisher {
             throttled_topic: None,
             unblocked_topics: BTreeSet::new(),
             imported_topics: BTreeSet::new(),
+            saved_imports: Vec::new(),
             saved_topics: BTreeSet::new(),
             resume_time: None,
             reports: Vec::new(),

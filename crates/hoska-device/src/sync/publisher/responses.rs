@@ -55,8 +55,12 @@ impl Publisher {
         }
         if is_saved {
             self.saved_topics.insert(topic);
-            let was_refused =
-                key.is_optional() && batch.pass_count > 0 && self.imported_topics.contains(&topic);
+            let has_imports = key.is_optional() && self.imported_topics.contains(&topic);
+            if has_imports {
+                self.saved_imports
+                    .push((topic, batch.envelopes.iter().map(Envelope::id).collect()));
+            }
+            let was_refused = has_imports && batch.pass_count > 0;
             if self.held_imports.record_saved(topic, &batch.envelopes) || was_refused {
                 self.unblocked_topics.insert(topic);
             }

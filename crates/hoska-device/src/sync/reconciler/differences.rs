@@ -1,5 +1,7 @@
 //! Turns the answers to `Compare` and `List` into reads, fetches and uploads.
 
+use std::collections::BTreeSet;
+
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, Topic};
@@ -236,7 +238,7 @@ impl Reconciler {
             return Ok(());
         };
         let (has_imports, bucket) = (state.interest.has_imports, (topic, class, epoch));
-        let class_state = &mut state[class];
+        let class_state = &mut state.classes[class as usize];
         let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
         // An import is offered until relays have it, which must not include what cannot be uploaded.
         // One such epoch decides that for the round, and listing all of them would take seconds.
@@ -245,7 +247,7 @@ impl Reconciler {
                 && !(has_imports && replica.has_unexpired_import(topic, class, epoch)?))
             || (has_imports
                 && !round.has_surplus
-                && !has_uploadable_event(replica, bucket, ids.as_deref())?)
+                && !has_uploadable_event(replica, bucket, ids.as_deref(), &state.saved_ids)?)
         {
             return Ok(());
         }
@@ -271,12 +273,14 @@ fn has_uploadable_event(
     replica: &mut impl Replica,
     (topic, class, epoch): (Topic, Class, Epoch),
     ids: Option<&[EventId]>,
+    saved_ids: &BTreeSet<EventId>,
 ) -> Result<bool, Error> {
     let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
     for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
         for (&id, presence) in ids.iter().zip(replica.list_presences(ids)?) {
             // An event whose content the user has deleted is settled too.
             if matches!(presence, Presence::Settled | Presence::HeldImport)
+                && !saved_ids.contains(&id)
                 && !replica.load_envelopes(&[id])?.is_empty()
             {
                 return Ok(true);

@@ -200,6 +200,9 @@ impl Reconciler {
         let old = self.topics.get(&new.topic).map(|state| get_control(&state.interest));
         let state = self.topics.entry(new.topic).or_insert_with(|| TopicState::new(new.clone()));
         state.interest = new.clone();
+        if !new.has_imports {
+            state.saved_ids.clear();
+        }
         state[Class::Bulk].plan.is_automatic = false;
         self.unsettled.remove(&(new.topic, Class::Bulk));
         let classes = match (new.has_imports, old == Some(get_control(new))) {
@@ -219,6 +222,21 @@ impl Reconciler {
             plan.record_import(rounds.keys().copied());
         }
         self.wake_topic(topic);
+    }
+
+    /// Stops offering `ids`, which have two receipts, and advances the rounds that end the import.
+    pub fn record_saved_imports(&mut self, topic: Topic, ids: Vec<EventId>, now: Time) {
+        const MAX_SAVED_ID_COUNT: usize = 1 << 16;
+        let Some(state) = self.topics.get_mut(&topic).filter(|state| state.interest.has_imports)
+        else {
+            return;
+        };
+        let previous_count = state.saved_ids.len();
+        state.saved_ids.extend(ids.into_iter().take(MAX_SAVED_ID_COUNT - previous_count));
+        if state.saved_ids.len() > previous_count {
+            state.classes.iter_mut().for_each(|class| class.plan.expedite_uploads(now));
+            self.wake_topic(topic);
+        }
     }
 
     pub fn remove_topic(&mut self, topic: Topic) {

@@ -55,7 +55,8 @@ pub(super) struct Plan {
     pub is_automatic: bool,
     pub requests: BTreeMap<Path, RoundRequest>,
     outcomes: BTreeMap<Path, Outcome>,
-    upload_count: u32,
+    /// The repeated uploads of each path. A shared count would back off once for every path.
+    pub upload_counts: BTreeMap<Path, u32>,
 }
 
 impl Plan {
@@ -66,7 +67,8 @@ impl Plan {
 
     /// Repeats the finished rounds and those on `running_paths`, whose holders may lack an import.
     pub fn record_import(&mut self, running_paths: impl Iterator<Item = Path>) {
-        (self.is_automatic, self.upload_count) = (true, 0);
+        self.is_automatic = true;
+        self.upload_counts.clear();
         let mut paths = Vec::from_iter(running_paths);
         for (path, outcome) in &mut self.outcomes {
             if let Outcome::Finished { has_surplus, .. } = outcome {
@@ -108,9 +110,18 @@ impl Plan {
 
     /// Requests the round that uploads. The delay grows while events remain that no relay accepts.
     pub fn request_upload(&mut self, path: Path, is_repeated: bool, rng: &mut StdRng, now: Time) {
-        self.upload_count = if is_repeated { self.upload_count.saturating_add(1) } else { 0 };
-        let time = now + UPLOAD_BACKOFF.draw_delay(self.upload_count, rng);
+        let count = self.upload_counts.entry(path).or_default();
+        *count = if is_repeated { count.saturating_add(1) } else { 0 };
+        let time = now + UPLOAD_BACKOFF.draw_delay(*count, rng);
         self.request_round(path, RoundRequest::upload_at(time));
+    }
+
+    /// Ends the backoff of the requested uploads, because relays accept events again.
+    pub fn expedite_uploads(&mut self, now: Time) {
+        self.upload_counts.clear();
+        for time in self.requests.values_mut().flat_map(|request| &mut request.upload_time) {
+            *time = (now + UPLOAD_BACKOFF.initial).min(*time);
+        }
     }
 
     /// Lists the needed rounds among `paths`, each with its earliest time, best first. The rounds on

@@ -149,6 +149,8 @@ pub(super) struct TopicState {
     /// When the classes without a confirmation are compared again.
     pub repetition_time: Time,
     repetition_count: u32,
+    /// While the topic has imports, the uploaded events with two receipts. A full holder never gets them.
+    pub saved_ids: BTreeSet<EventId>,
 }
 
 impl Index<Class> for TopicState {
@@ -174,6 +176,7 @@ impl TopicState {
             listed_horizon: 0,
             repetition_time: Time::ZERO,
             repetition_count: 0,
+            saved_ids: BTreeSet::new(),
         }
     }
 
@@ -196,6 +199,7 @@ impl TopicState {
                 interrupted.filter(|(_, round)| round.has_differences()).count() > 0;
             plan.invalidate(|connection| has_differences || !is_open(connection));
             plan.requests.retain(|path, _| is_open(path.connection));
+            plan.upload_counts.retain(|path, _| is_open(path.connection));
             fetched_keys.retain(|path, _| is_open(path.connection));
         }
         let scheduled_time =
