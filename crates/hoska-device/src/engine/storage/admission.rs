@@ -1,7 +1,9 @@
 //! Which events a full store still takes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hoska_gate::State;
-use hoska_wire::{Class, Envelope};
+use hoska_wire::{Class, Envelope, EventId};
 
 use crate::engine::Engine;
 use crate::engine::store::database;
@@ -23,7 +25,7 @@ impl Engine {
     /// use the reserve, and fails unless the others are duplicates.
     pub(in crate::engine) fn commit_by_priority<T>(
         &mut self,
-        envelopes: Vec<Envelope>,
+        mut envelopes: Vec<Envelope>,
         commit: impl Fn(&mut Self, Vec<Envelope>, Priority) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let has_ordinary = envelopes.iter().any(|envelope| envelope.header().class > Class::Urgent);
@@ -34,7 +36,7 @@ impl Engine {
                 return result;
             }
         };
-        let (essential, is_rest_stored) = self.select_essential(&envelopes)?;
+        let (mut essential, is_rest_stored) = self.select_essential(&envelopes)?;
         if is_rest_stored {
             return commit(self, envelopes, Priority::Essential);
         }
@@ -42,8 +44,11 @@ impl Engine {
             let space = self.reserve.measure_space(&self.connection)?;
             self.reserve.size_at_refusal = Some(space.get_available_size());
         }
-        if !essential.is_empty() {
-            commit(self, essential, Priority::Essential)?;
+        // An invitation makes further events essential, and nothing supplies those of a file again.
+        while !essential.is_empty() {
+            let selected = envelopes.extract_if(.., |envelope| essential.contains(&envelope.id()));
+            commit(self, selected.collect(), Priority::Essential)?;
+            (essential, _) = self.select_essential(&envelopes)?;
         }
         Err(error)
     }
@@ -51,26 +56,37 @@ impl Engine {
     /// Returns the events that may use the reserve, and whether all others are duplicates. An urgent
     /// reply cannot be shown before its parent, so what held events wait for counts too. Events that
     /// the device only carries never do.
-    fn select_essential(&mut self, envelopes: &[Envelope]) -> Result<(Vec<Envelope>, bool), Error> {
+    fn select_essential(
+        &mut self,
+        envelopes: &[Envelope],
+    ) -> Result<(BTreeSet<EventId>, bool), Error> {
         self.transact(|transaction| {
             let own_topics = transaction.list_own_topics()?;
-            let (mut essential, mut is_rest_stored) = (Vec::new(), true);
-            for envelope in envelopes {
-                let id = envelope.id();
-                if own_topics.contains(&envelope.topic())
-                    && (envelope.header().class <= Class::Urgent
-                        || transaction.gate.has_waiters(id)?)
+            let (mut stack, mut ordinary) = (Vec::new(), BTreeMap::new());
+            for envelope in envelopes.iter().filter(|it| own_topics.contains(&it.topic())) {
+                if envelope.header().class <= Class::Urgent
+                    || transaction.gate.has_waiters(envelope.id())?
                 {
-                    essential.push(envelope.clone());
-                } else if is_rest_stored {
-                    is_rest_stored = match transaction.gate.get_state(id)? {
-                        None | Some(State::Expired) => false,
-                        Some(State::Held) => true,
-                        Some(State::Settled(_)) => !transaction.is_pruned(id)?,
-                    };
+                    stack.push(envelope);
+                } else {
+                    ordinary.insert(envelope.id(), envelope);
                 }
             }
-            Ok((essential, is_rest_stored))
+            let mut essential = BTreeSet::new();
+            while let Some(envelope) = stack.pop() {
+                essential.insert(envelope.id());
+                stack.extend(
+                    envelope.header().iter_dependencies().filter_map(|id| ordinary.remove(&id)),
+                );
+            }
+            for id in envelopes.iter().map(Envelope::id).filter(|id| !essential.contains(id)) {
+                match transaction.gate.get_state(id)? {
+                    Some(State::Held) => {}
+                    Some(State::Settled(_)) if !transaction.is_pruned(id)? => {}
+                    _ => return Ok((essential, false)),
+                }
+            }
+            Ok((essential, true))
         })
     }
 }
