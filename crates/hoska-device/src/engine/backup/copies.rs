@@ -6,14 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 use rusqlite::Connection;
 
 use crate::engine::Engine;
 use crate::engine::commit::Migration;
-use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::store::reserve::Priority;
 use crate::engine::store::{database, sqlite};
 use crate::model::{DeviceId, OperationId, Sequence};
@@ -24,6 +22,7 @@ const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
 /// Bounds the random rest of a gap, which separates the stores that are restored from one backup.
 /// Sequences stay exact in JavaScript for over 500 restores.
 const MAX_RANDOM_GAP: Sequence = 1 << 44;
+const MAX_COMPARED_SEND_COUNT: usize = 1000;
 const MARKER_PREFIX: &str = "open-count-";
 
 /// The inode of a file, and its time of birth in nanoseconds if no copy can have the same.
@@ -118,8 +117,8 @@ impl Engine {
         Ok(())
     }
 
-    /// A store before version 4 has recorded no file. It is a copy if its file was born after a queued
-    /// draft or its last message was written. Both times are from the device's clock.
+    /// A store before version 4 has recorded no file. It is a copy if its file was born after all its
+    /// last sends. Both times are from the device's clock, which may have been wrong for some.
     fn is_migrated_copy(&mut self, created_ns: Option<i64>) -> Result<bool, Error> {
         let Some(created_ns) = created_ns else { return Ok(false) };
         let created_seconds = Duration::from_nanos(created_ns.unsigned_abs()).as_secs();
@@ -127,18 +126,25 @@ impl Engine {
             if !transaction.gate.has_row("SELECT 1 FROM store_file WHERE is_migrated", [])? {
                 return Ok(false);
             }
-            let query = formatcp!("SELECT id FROM operations WHERE {IS_QUEUED} ORDER BY position");
-            if let Some(id) = transaction.gate.query_optional(query, [], |row| row.get(0))? {
-                let (_, draft) = transaction.get_draft(OperationId(id))?;
-                return Ok(draft.sent_at_seconds < created_seconds);
+            let query = "SELECT id, topic, event_id FROM operations
+                         WHERE event_id IS NOT NULL OR draft IS NOT NULL ORDER BY position DESC LIMIT ?";
+            let rows: Vec<(_, _, Option<_>)> =
+                transaction.gate.query_all(query, [MAX_COMPARED_SEND_COUNT], |row| row.try_into())?;
+            let mut is_copy = false;
+            for (id, topic, event_id) in rows {
+                let sent_at_seconds = match event_id {
+                    None => Some(transaction.get_draft(OperationId(id))?.1.sent_at_seconds),
+                    Some(event_id) => {
+                        let message = transaction.find_message(Topic(topic), EventId(event_id));
+                        transaction.skip_damaged(message)?.flatten().map(|it| it.body.sent_at_seconds)
+                    }
+                };
+                if sent_at_seconds >= Some(created_seconds) {
+                    return Ok(false);
+                }
+                is_copy |= sent_at_seconds.is_some();
             }
-            let query = "SELECT topic, event_id FROM operations WHERE event_id IS NOT NULL
-                         ORDER BY position DESC";
-            let row = transaction.gate.query_optional(query, [], |row| row.try_into())?;
-            let Some((topic, id)) = row else { return Ok(false) };
-            let message = transaction.find_message(Topic(topic), EventId(id));
-            let message = transaction.skip_damaged(message)?.flatten();
-            Ok(message.is_some_and(|it| it.body.sent_at_seconds < created_seconds))
+            Ok(is_copy)
         })
     }
 

@@ -293,12 +293,11 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
-    /// Fails every queued grant and rename, and the leaves behind them, after which they could not be
-    /// repeated. Call it on a store that was just restored.
+    /// Fails every queued change, which may have been cancelled or have failed since. Call it on a
+    /// store that was just restored.
     pub fn fail_restored_grants(&mut self) -> Result<(), Error> {
-        let update = "UPDATE queued_changes SET error = ?1 WHERE error IS NULL AND topic IN
-                      (SELECT topic FROM queued_changes WHERE error IS NULL AND change != ?2)";
-        Ok(self.gate.execute(update, (RESTORED, codec::encode(&QueuedChange::Leave))).map(drop)?)
+        let update = "UPDATE queued_changes SET error = ? WHERE error IS NULL";
+        Ok(self.gate.execute(update, [RESTORED]).map(drop)?)
     }
 
     /// Fails the queued grant of `user` from `call_time`, which another copy of this store has
