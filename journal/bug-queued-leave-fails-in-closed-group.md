@@ -14,5 +14,5 @@ Row N64, rank 2. Status: fixed.
 
 ## In a direct conversation
 
-An independent tester (a model) of histories found the same after the other user had left: the refusal of the draft failed the leave behind it. The leave is now made, and a conversation with a queued leave is not reused for a new one.
+An independent tester (a model) of histories found the same after the other user had left: the refusal of the draft failed the leave behind it. The leave is now made, and a conversation with a queued leave is not reused for a new one, nor selected by a name (`clients/name_selects_the_direct_conversation_being_left`).
 Tests: `queued_leave_of_a_direct_conversation_is_made_after_the_other_user_has_left`; the script `history/queued_leave_fails_after_the_peer_has_left`.

@@ -13,7 +13,7 @@ Status: the leak is fixed. The two other cases have no safe fix.
 **Fix.** A store records its sealed grants in `own_grants`. At a sibling's notice it removes the user after the group's next sync and before any draft, unless a removal has ended that grant already.
 An unsynced creation publishes its invitations only after that sync, so nobody joins and writes before the removal.
 
-The notice `RemovedEverywhere` lists the groups in which its sender has sealed the removal. It can overtake those events, and a second removal would end the sender's later addition.
+The notice `RemovedEverywhere` lists the groups in which its sender has the user. It can overtake the removals there, and a second removal would end the sender's later addition.
 
 | Rejected | Why |
 |---|---|
@@ -25,6 +25,16 @@ The notice `RemovedEverywhere` lists the groups in which its sender has sealed t
 which were sealed before its removal. If a courier uploads the creation, the user reads until the creating device connects (K13).
 
 **Tests.** In `mishaps/overlapping_calls.rs`: `removal_from_all_groups_ends_the_unpublished_grant_of_a_sibling` and the two after it. The script `clients/removed_user_joins_a_group_created_offline`.
+
+### What a second tester found
+
+An independent tester (a model) of `eb739906` found three more cases. Each has a script of that name.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `clients/revocation_discards_a_saved_removal` | The notice counted only if its sender was live on arrival. | It counts until the inbox is synced after the exclusion, against unsaved grants only. A thief can therefore end those once, visibly. |
+| `operator/removal_misses_a_group_created_before_the_upgrade` | `own_grants` started empty. | The migration records the unsaved grants. |
+| `clients/dormant_sibling_extends_a_finished_removal`, a regression | The notice listed only the groups with a sealed removal, so a sibling later made one that had been refused. | It lists each group that has the user. |
 
 ## An earlier removal ends a later addition (ranks 2 and 3)
 

@@ -8,7 +8,9 @@ Rank 2. Status: fixed.
 
 **Fix.** It compares the control events of one more epoch. Each key that it can open there raises its heads. A revoked device does not, because its user has the messages elsewhere.
 
-**Cost.** A former member holds the control events of one epoch that it cannot open, and its status counts them as held and carried. `repro/membership/former_member_holds_later_events` is an expected failure.
-The fix stays, because the missing messages were worse.
+**A regression.** A former member then held the keys of that epoch, and its status counted them as held and carried. It now stores none that it cannot open. Expiring them would only have moved the count,
+and skipping the epoch after a removal that arrives live would trust one relay's subscription.
 
-**Tests.** `member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_before` and `repro/membership/removed_member_misses_earlier_messages`.
+**Cost.** A former member downloads the control events of that epoch again at each connection.
+
+**Tests.** `member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_before` and `repro/membership/removed_member_misses_earlier_messages`; `former_member_holds_no_later_key_and_can_be_added_again` and `repro/membership/former_member_holds_later_events`.

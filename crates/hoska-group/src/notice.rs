@@ -163,8 +163,8 @@ pub enum NoticeItem {
         log: UserLog,
         /// The removed user.
         user: UserId,
-        /// Groups in which the sender has sealed the removal, which ends the concurrent grants.
-        sealed_groups: Vec<Topic>,
+        /// Groups in which the sender has the user. It removes the user there itself, if it may.
+        known_groups: Vec<Topic>,
     },
 }
 

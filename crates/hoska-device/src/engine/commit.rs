@@ -67,6 +67,7 @@ impl Engine {
             if !envelopes.iter().all(is_message) {
                 transaction.record_relay_contact()?;
             }
+            let envelopes = transaction.omit_later_keys(envelopes)?;
             transaction.admit_all(envelopes, Source::Relay).map(drop)
         })
     }

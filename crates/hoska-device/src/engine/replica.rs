@@ -317,6 +317,9 @@ impl Replica for Engine {
     }
 
     fn record_revocations(&mut self, logs: &[UserLog]) -> Result<(), Error> {
+        // Each log that adds a sibling's revocation causes notices, and the longest usually has them all.
+        let mut logs = Vec::from_iter(logs);
+        logs.sort_by_cached_key(|log| std::cmp::Reverse(log.iter_revoked_devices().count()));
         self.transact(|transaction| {
             logs.iter().try_for_each(|log| transaction.record_found_log(log))
         })

@@ -60,6 +60,7 @@ impl Transaction<'_> {
         if !log.is_live(own_id) {
             return Ok(());
         }
+        previous.map_or(Ok(()), |previous| self.track_former_siblings(previous, log))?;
         // A new or migrated store has not recorded the secret that its contacts have had so far.
         let mut new_secrets = Vec::new();
         for log in previous.into_iter().chain([log]) {

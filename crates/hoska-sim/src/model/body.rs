@@ -117,7 +117,7 @@ pub enum NoticeItem {
     CancelledDraft { _id: [u8; 16], _hash: Id },
     CancelledAddition { _group: Id, _user: Id, _call_time: i64 },
     RemovedUser { _log: Log, _group: Option<Id>, _user: Id },
-    RemovedEverywhere { _log: Log, _user: Id, _sealed_groups: Vec<Id> },
+    RemovedEverywhere { _log: Log, _user: Id, _known_groups: Vec<Id> },
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -40,13 +40,19 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
         return Ok(group_id);
     }
     let own_id = client.get_identity()?.user_id;
-    let mut groups = client.list_groups()?;
-    // Like the device, it chooses the lowest ID among the direct groups of one pair.
-    groups.sort_by_key(|group| group.group_id);
+    let mut groups = Vec::new();
+    for group in client.list_groups()? {
+        let details = group.is_member.then(|| client.get_group(group.group_id)).transpose()?;
+        groups.push((group, details));
+    }
+    // Like the device, it chooses the lowest ID among the direct groups of one pair without a queued leave.
+    groups.sort_by_key(|(group, details)| {
+        let mut changes = details.iter().flat_map(|details| &details.queued_changes);
+        (changes.any(|change| change.role.is_none() && change.error.is_none()), group.group_id)
+    });
     let (mut direct_groups, mut users, mut matches) = (BTreeMap::new(), Vec::new(), Vec::new());
     let mut candidates = Vec::new();
-    for group in groups {
-        let details = group.is_member.then(|| client.get_group(group.group_id)).transpose()?;
+    for (group, details) in groups {
         let (members, rename) =
             details.map(|it| (it.members, it.queued_rename)).unwrap_or_default();
         let (mut group_id, mut description) = (group.group_id, group.name.clone());

@@ -5,6 +5,7 @@ mod announcements;
 mod blockers;
 mod control;
 mod duplicates;
+mod former_groups;
 mod late;
 mod message;
 mod notice;

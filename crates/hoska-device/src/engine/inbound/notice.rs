@@ -60,8 +60,8 @@ impl Transaction<'_> {
                 Some(NoticeItem::RemovedUser { log, group, user }) if is_linked => {
                     self.receive_sibling_removal(sender, &log, group, user, &[])?;
                 }
-                Some(NoticeItem::RemovedEverywhere { log, user, sealed_groups }) if is_linked => {
-                    self.receive_sibling_removal(sender, &log, None, user, &sealed_groups)?;
+                Some(NoticeItem::RemovedEverywhere { log, user, known_groups }) if is_linked => {
+                    self.receive_sibling_removal(sender, &log, None, user, &known_groups)?;
                 }
                 Some(
                     NoticeItem::SiblingSecrets { .. }

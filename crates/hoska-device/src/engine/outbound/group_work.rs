@@ -105,7 +105,9 @@ impl Transaction<'_> {
         self.memory
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
-        if self.has_queued_removals(self.memory.get_inbox())? {
+        if self.has_queued_removals(self.memory.get_inbox())?
+            || self.gate.has_row("SELECT 1 FROM unsynced_former_siblings", [])?
+        {
             self.memory.groups_with_work.insert(self.memory.get_inbox());
         }
         self.memory.groups_with_work.extend(self.list_groups_with_due_invitations()?);

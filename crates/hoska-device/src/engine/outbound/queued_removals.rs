@@ -12,7 +12,7 @@ use crate::engine::transaction::Transaction;
 use crate::model::{GroupId, UserId};
 
 /// Bounds a notice. A sibling may repeat the removal in the other groups.
-const MAX_SEALED_GROUP_COUNT: usize = 1024;
+const MAX_KNOWN_GROUP_COUNT: usize = 1024;
 
 impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups. The
@@ -28,21 +28,20 @@ impl Engine {
                 .gate
                 .execute("DELETE FROM restored_removals WHERE user = ?", [user_id.0])?;
             let (mut group_ids, mut granted_topics) = (Vec::new(), Vec::new());
+            let mut known_groups = Vec::new();
             for topic in transaction.list_live_groups()? {
                 let is_granted = transaction.is_granted_in(topic, user_id)?;
+                known_groups.extend(is_granted.then_some(topic));
                 if is_accepted(transaction.remove_member(topic, user_id))? {
                     group_ids.push(topic);
                     granted_topics.extend(is_granted.then_some(topic));
                 }
             }
+            known_groups.truncate(MAX_KNOWN_GROUP_COUNT);
             transaction.send_to_siblings(&NoticeItem::RemovedEverywhere {
                 log: transaction.get_signer()?.contact.log.clone(),
                 user: user_id,
-                sealed_groups: granted_topics
-                    .iter()
-                    .copied()
-                    .take(MAX_SEALED_GROUP_COUNT)
-                    .collect(),
+                known_groups,
             })?;
             if transaction.uses_relays()? {
                 let inbox = transaction.memory.get_inbox();
@@ -115,17 +114,22 @@ impl Transaction<'_> {
     }
 
     /// Ends this device's grants of `user` in `group`, or in all groups, if `sender` is a live sibling.
-    /// A queued grant fails, and a sealed one outside `sealed_groups` gets a removal after a sync.
+    /// A queued grant fails, and a sealed one outside `known_groups` gets a removal after a sync.
+    ///
+    /// The notice of an excluded sibling may have been saved before its exclusion, or be a thief's. It
+    /// counts only until the inbox is synced, and ends no saved grant.
     pub fn receive_sibling_removal(
         &mut self,
         sender: DeviceKeys,
         log: &UserLog,
         group: Option<Topic>,
         user: UserId,
-        sealed_groups: &[Topic],
+        known_groups: &[Topic],
     ) -> Result<(), Error> {
         self.merge_own_log(log)?;
-        if !self.get_signer()?.contact.log.is_live(sender.derive_id()) {
+        let is_live = self.get_signer()?.contact.log.is_live(sender.derive_id());
+        let query = "SELECT 1 FROM unsynced_former_siblings WHERE device = ?";
+        if !is_live && !self.gate.has_row(query, [sender.derive_id().0])? {
             return Ok(());
         }
         let query = "SELECT DISTINCT topic FROM queued_changes WHERE error IS NULL";
@@ -134,10 +138,12 @@ impl Transaction<'_> {
                 self.record_removed_invitee(topic, user)?;
             }
         }
-        let query = "SELECT topic FROM own_grants WHERE user = ?";
-        for topic in self.gate.query_all(query, [user.0], |row| row.get(0).map(Topic))? {
+        let query = "SELECT topic FROM own_grants WHERE user = ?1 AND (?2 OR topic IN
+                     (SELECT topic FROM unsaved_grants WHERE user = ?1
+                      UNION SELECT topic FROM withheld_invitations WHERE user = ?1))";
+        for topic in self.gate.query_all(query, (user.0, is_live), |row| row.get(0).map(Topic))? {
             if group.is_none_or(|it| it == topic)
-                && !sealed_groups.contains(&topic)
+                && !known_groups.contains(&topic)
                 && user != self.get_user_id()?
             {
                 let update = "UPDATE own_grants SET is_removed = 1 WHERE user = ? AND topic = ?";
@@ -146,6 +152,24 @@ impl Transaction<'_> {
                     self.memory.groups_with_work.insert(topic);
                     self.request_fresh_sync(topic);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the siblings that `log` has excluded since `previous`, if this device has unsaved grants.
+    pub fn track_former_siblings(
+        &mut self,
+        previous: &UserLog,
+        log: &UserLog,
+    ) -> Result<(), Error> {
+        let query = "SELECT 1 FROM unsaved_grants UNION ALL SELECT 1 FROM withheld_invitations";
+        let new_devices = log.devices().iter().filter(|it| previous.find_device(it.id).is_none());
+        for device in previous.iter_live_devices().chain(new_devices) {
+            if !log.is_live(device.id) && self.gate.has_row(query, [])? {
+                let insert = "INSERT OR IGNORE INTO unsynced_former_siblings VALUES (?)";
+                self.gate.execute(insert, [device.id.0])?;
+                self.memory.groups_with_work.insert(self.memory.get_inbox());
             }
         }
         Ok(())
@@ -243,6 +267,7 @@ impl Transaction<'_> {
         if !self.has_current_view(inbox)? {
             return Ok(());
         }
+        self.gate.execute("DELETE FROM unsynced_former_siblings", [])?;
         let delete = "DELETE FROM queued_removals WHERE topic = ? RETURNING user";
         for user in self.gate.query_all(delete, [inbox.0], |row| row.get(0).map(UserId))? {
             for topic in self.list_followed_groups()? {

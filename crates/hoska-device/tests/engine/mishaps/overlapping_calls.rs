@@ -353,3 +353,57 @@ fn queued_leave_of_a_direct_conversation_is_made_after_the_other_user_has_left()
     assert_eq!(alice.get_operation(id).unwrap().state, OperationState::Failed);
     assert_eq!((get_membership(&mut alice, group), reused_group), (Membership::Removed, None));
 }
+
+#[test]
+fn former_member_holds_no_later_key_and_can_be_added_again() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, _]) = create_admins(relay);
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob]);
+    save_text(relay, group, &mut alice, "secret");
+    alice.request_rename(group, "Depot").unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    assert_eq!(bob.get_status().unwrap().held, 0);
+    add_member(relay, group, &mut alice, &mut bob, Role::Member);
+    save_text(relay, group, &mut alice, "later");
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(bob.get_texts(group), ["later"]);
+}
+
+#[test]
+fn removal_by_a_revoked_sibling_ends_an_unsaved_grant_until_the_inbox_is_synced() {
+    for is_saved_first in [true, false] {
+        let relay = &mut Relay::default();
+        let [mut laptop, mut dana] = ["alice", "dana"].map(Peer::create_user);
+        let mut phone = link_device(relay, &mut laptop, "phone");
+        let contacts = vec![dana.get_contact()];
+        let group = laptop.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+        laptop.revoke_device(phone.get_device_id()).unwrap();
+        let mut laptop = laptop.restart("restarted");
+        if !is_saved_first {
+            relay.connect(&mut [&mut laptop]);
+        }
+        phone.remove_user(dana.get_user_id()).unwrap();
+        phone.export().into_iter().for_each(|envelope| relay.store(envelope));
+        relay.connect(&mut [&mut laptop]);
+        assert_eq!(laptop.get_member_names(group).contains(&"dana".into()), !is_saved_first);
+    }
+}
+
+#[test]
+fn sibling_does_not_make_a_removal_that_its_sender_was_not_permitted_to() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut phone, mut dana]) = create_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut laptop, &mut dana, Role::Member);
+    for role in [Role::Member, Role::Admin] {
+        relay.connect(&mut [&mut alice, &mut phone]);
+        alice.set_role(group, phone.get_user_id(), role).unwrap();
+        relay.connect(&mut [&mut alice, &mut phone]);
+        if role == Role::Member {
+            assert_eq!(phone.remove_user(dana.get_user_id()).unwrap(), []);
+        }
+    }
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(laptop.get_member_names(group), ["alice", "bob", "dana"]);
+}

@@ -309,3 +309,19 @@ fn recovered_device_of_a_dropped_user_is_told_of_the_drop() {
     relay.connect(&mut [&mut alice, &mut recovered]);
     assert_eq!(alice.get_texts(group), ["queued"]);
 }
+
+#[test]
+fn earlier_logs_in_a_lookup_of_the_own_user_cause_no_notices() {
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let logs = ["laptop", "tablet", "desktop"].map(|name| {
+        let device_id = phone.link_sibling(name).get_device_id();
+        phone.revoke_device(device_id).unwrap();
+        phone.get_contact().parse::<hoska_group::Contact>().unwrap().log
+    });
+    let [count, expected_count] = [&logs[..], &logs[2..]].map(|logs| {
+        let mut recovered = Peer::recover("alice", &recovery_key);
+        hoska_device::replica::Replica::record_revocations(&mut *recovered, logs).unwrap();
+        recovered.get_status().unwrap().unsaved
+    });
+    assert_eq!(count, expected_count);
+}

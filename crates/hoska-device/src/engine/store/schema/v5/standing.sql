@@ -10,3 +10,9 @@ CREATE TABLE own_grants (
     PRIMARY KEY (user, topic)
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX removed_own_grants ON own_grants (topic) WHERE is_removed;
+-- The group's create event stands for the unknown head.
+INSERT INTO own_grants SELECT user, topic, topic, 0 FROM unsaved_grants
+                 UNION SELECT user, topic, topic, 0 FROM withheld_invitations;
+
+-- The siblings of whose exclusion this device has learned since its inbox was last synced.
+CREATE TABLE unsynced_former_siblings (device BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
