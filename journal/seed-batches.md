@@ -71,4 +71,4 @@ These are new seeds from 10,000,000 on in each kind, run on `daeb686`, `470b0b2`
 Ten seeds were over 10 s late, and the worst 28.6 s. Eight had a single fault, and were at most 2.3 s late. A seed takes about 0.3 s of one core.
 
 At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke another promise: [2057000149](bug-addition-loses-against-a-concurrent-removal.md), and
-3057001787, in which a device that its own reset has revived stays `device_pending`. The second is not diagnosed, and its shrunk scenario fails with one of four seeds.
+3057001787, in which a device that its own reset has revived stays `device_pending`. The cause of the second was [a damaged key](bug-damaged-key-keeps-a-revived-device-pending.md).
