@@ -45,7 +45,7 @@ def check(environment: Environment, is_control: bool) -> str | None:
         relay.stop()
     replace_disk()
     revoked.start()
-    if poll_until(lambda: revoked.request_json("GET", "/v1/connectivity")["edge"], 8):
+    if poll_until(revoked.is_admitted, 8):
         violations.append("expected a refusal of the revoked credential; got a connection")
     return "\n".join(violations) or None
 

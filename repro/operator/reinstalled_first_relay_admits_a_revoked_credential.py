@@ -31,7 +31,7 @@ def check(environment: Environment, is_control: bool) -> str | None:
         shutil.copy(network.directory / "directory.json", first.root)
     wait_until(first.start().get_status, "the relay listens", 30)
     revoked.start()
-    if poll_until(lambda: revoked.request_json("GET", "/v1/connectivity")["edge"], 4):
+    if poll_until(revoked.is_admitted, 4):
         return "expected a refusal of the revoked credential; got a connection"
     if first.is_ready():
         return f"expected /ready to be 503; got 200 with {first.get_status()}"

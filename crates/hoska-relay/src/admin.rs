@@ -66,6 +66,7 @@ pub(crate) enum AdminResponse {
     Directory(SignedDirectory),
     /// The credential has too many requests in progress.
     Overloaded,
+    DirectoryNotSaved,
 }
 
 /// A failed request to a relay.
@@ -82,6 +83,12 @@ pub enum AdminError {
     /// The credential belongs to another network or has been revoked.
     #[error("relay at {address} refused the credential of the network file")]
     Unauthorized {
+        /// The relay's address.
+        address: String,
+    },
+    /// The relay uses the published directory, but would forget it at a restart.
+    #[error("relay at {address} uses the directory but cannot save it; free space on its disk")]
+    DirectoryNotSaved {
         /// The relay's address.
         address: String,
     },
@@ -155,6 +162,7 @@ async fn send_request<T>(
         Ok(AdminResponse::DirectoryConflict { version }) => {
             Err(AdminError::DirectoryConflict { address, version })
         }
+        Ok(AdminResponse::DirectoryNotSaved) => Err(AdminError::DirectoryNotSaved { address }),
         Ok(AdminResponse::Unauthorized) => Err(AdminError::Unauthorized { address }),
         Ok(AdminResponse::Overloaded) => {
             let source = io::Error::other("the credential has too many requests in progress");

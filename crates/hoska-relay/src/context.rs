@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub directory_confirmation: Mutex<Confirmation>,
     /// The directory version that all of its relays are known to have, and when that evidence expires.
     pub unanimous_directory: Mutex<Option<(u64, Time)>>,
+    /// The last directory version that the relay has tried to save, and whether a restart would have it.
+    pub saved_directory: Mutex<(u64, bool)>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     #[cfg(feature = "test-hooks")]
@@ -60,6 +62,7 @@ impl Context {
             awaited_relays: Mutex::default(),
             directory_confirmation: Confirmation::Inherited.into(),
             unanimous_directory: Mutex::default(),
+            saved_directory: Mutex::default(),
             quotas,
             fragments,
             #[cfg(feature = "test-hooks")]

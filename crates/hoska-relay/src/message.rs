@@ -43,6 +43,9 @@ pub(crate) struct PeerRequest {
     pub topic: Topic,
 }
 
+/// Another home that this one is catching up with, and the request for a copy report that began that.
+pub(crate) type ArchiveSource = (Peer, PeerRequestId);
+
 /// A message with its destination.
 pub(crate) enum Message {
     Router(RouterInput),
@@ -208,6 +211,8 @@ pub(crate) enum HolderInput {
         envelopes: Vec<Bytes>,
         has_stand_in: bool,
         is_repair: bool,
+        /// Unless this is empty, the receipt waits for the partition's invitations from one of them.
+        archive_sources: Vec<ArchiveSource>,
     },
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].

@@ -369,6 +369,46 @@ async fn only_relay_of_a_copied_directory_admits_no_device_until_the_operator_pu
 }
 
 #[tokio::test]
+async fn relay_confirms_only_a_directory_that_survives_its_restart() {
+    let mut cluster = Cluster::start().await;
+    let (mut config, entry) =
+        (load_config(&cluster.operator, 0), cluster.operator.directory().relays[0].clone());
+    let (saved_file, first_directory) =
+        (config.data_dir.join("directory.json"), cluster.operator.get_network().directory);
+    wait_for_directory_file(&saved_file, 1).await;
+    for relay in cluster.relays.drain(..) {
+        relay.stop().await.unwrap();
+    }
+    config.directory_file = cluster.root.path().join("installed.json");
+    files::write_json(&config.directory_file, &first_directory).unwrap();
+    let relay = RunningRelay::start(config.clone());
+    cluster.operator.set_retention(Some(90)).unwrap();
+    let network = cluster.operator.get_network();
+    wait_for_status(&network, &entry, |_| true).await;
+    let first_network = Network { directory: first_directory.clone(), ..network.clone() };
+    admin::publish_directory(&first_network, &entry).await.unwrap();
+
+    // A file cannot replace a directory, so both writes fail.
+    let newest_file = config.directory_file.with_added_extension("newest");
+    fs::remove_file(&saved_file).unwrap();
+    [&saved_file, &newest_file].into_iter().try_for_each(fs::create_dir).unwrap();
+    let result = admin::publish_directory(&network, &entry).await;
+    assert!(
+        result.as_ref().is_err_and(|error| error.to_string().contains("cannot save")),
+        "{result:?}"
+    );
+    fs::remove_dir(&newest_file).unwrap();
+    wait_for_directory_file(&newest_file, 2).await;
+    relay.stop().await.unwrap();
+
+    fs::remove_dir(&saved_file).unwrap();
+    files::write_json(&saved_file, &first_directory).unwrap();
+    let relay = RunningRelay::start(config);
+    wait_for_status(&network, &entry, |status| status.directory_version == 2).await;
+    relay.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn presumed_first_directory_yields_to_that_of_an_upgraded_network() {
     let (mut cluster, first_directory, revoked) = start_grown_network().await;
     let configs = [0, 1, 2].map(|index| load_config(&cluster.operator, index));

@@ -88,6 +88,16 @@ async fn passphrase_does_not_open_a_store_that_has_the_recovery_key() {
 }
 
 #[test]
+fn backup_in_a_later_age_format_is_refused_with_its_version() {
+    let fixture = Fixture::new();
+    let [backup, restored] = ["backup", "restored"].map(|name| fixture.get_store_directory(name));
+    fs::create_dir(&backup).unwrap();
+    fs::write(backup.join("device.db.age"), "age-encryption.org/v2\n").unwrap();
+    let result = Engine::restore_backup(&backup, &restored, |_| Err(Error::Stopped));
+    assert!(result.is_err_and(|error| error.to_string().contains("version 2")));
+}
+
+#[test]
 fn backup_with_a_long_header_is_refused_before_a_secret_is_read() {
     let fixture = Fixture::new();
     let [backup, restored] = ["backup", "restored"].map(|name| fixture.get_store_directory(name));

@@ -6,19 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::{Receipt, Refusal};
-use hoska_wire::placement::get_partition;
-use hoska_wire::{Class, Envelope, EventId, Topic};
+use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic};
 
 use super::Holder;
 use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
-use crate::invitation_archive::{build_entry, get_archive_topic, is_archive_topic};
-use crate::message::{PeerRequest, RouterInput};
-use crate::protocol::{PeerFrame, parse_publish};
-use crate::refusal::FULL;
+use crate::invitation_archive::{build_entry, is_archive_topic};
+use crate::message::{ArchiveSource, PeerRequest, RouterInput};
+use crate::protocol::{PeerFrame, PeerRequestId, parse_publish};
+use crate::refusal::{FULL, OVERLOADED};
 use crate::storage::Result;
+use crate::topology::PartitionSet;
 
 /// As long as the edge waits for receipts.
 const PARK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,6 +45,10 @@ pub(super) struct Ingest {
     ready: VecDeque<Publish>,
     /// The publishes that are entirely staged or stored.
     uncommitted: Vec<Publish>,
+    /// The stored publishes whose receipts wait for the archive of a partition, by a serial number.
+    unsigned: BTreeMap<(Partition, u64), Publish>,
+    /// The archives that were copied from each peer during a catch-up. See [`ArchiveSource`].
+    copied_archives: BTreeMap<RelayId, (PeerRequestId, PartitionSet)>,
 }
 
 struct Publish {
@@ -54,11 +59,27 @@ struct Publish {
     is_backfill: bool,
     has_stand_in: bool,
     is_repair: bool,
+    archive_sources: Vec<ArchiveSource>,
     cost: usize,
     expires_at: Time,
 }
 
 impl Ingest {
+    pub fn remove_peer(&mut self, id: RelayId) {
+        self.copied_archives.remove(&id);
+    }
+
+    fn lacks_archive(&mut self, publish: &Publish) -> bool {
+        let lacks_copy = |&(peer, request_id): &ArchiveSource| {
+            let copied = self.copied_archives.entry(peer.id).or_default();
+            if copied.0 < request_id {
+                *copied = (request_id, PartitionSet::default());
+            }
+            !copied.1.contains(get_partition(&publish.request.topic))
+        };
+        !publish.archive_sources.is_empty() && publish.archive_sources.iter().all(lacks_copy)
+    }
+
     /// Resumes the publishes that wait for `dependency`.
     pub fn release_parked(&mut self, dependency: EventId) {
         for (_, publish) in
@@ -77,6 +98,7 @@ impl Holder {
         encodings: &[Bytes],
         has_stand_in: bool,
         is_repair: bool,
+        archive_sources: Vec<ArchiveSource>,
         now: Time,
     ) {
         let cost = get_publish_cost(encodings);
@@ -93,6 +115,9 @@ impl Holder {
         };
         let partitions = self.active_stand_ins.get(&self.context.id);
         let is_active_stand_in = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
+        // The events of an inbox need no invitation.
+        let is_for_inbox = matches!(envelopes[0].header().seal, Seal::Inbox { .. });
+        let archive_sources = if is_for_inbox { Vec::new() } else { archive_sources };
         self.ingest.ready.push_back(Publish {
             // The edge may have named another topic than that of the events.
             request: PeerRequest { topic, ..request },
@@ -100,6 +125,7 @@ impl Holder {
             is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
             has_stand_in,
             is_repair,
+            archive_sources,
             unstaged: envelopes.into_iter().chain(entries).collect(),
             cost,
             expires_at: now + PARK_TIMEOUT,
@@ -176,7 +202,7 @@ impl Holder {
         }
         if !is_home {
             self.pull_control_history(topic)?;
-            self.pull_control_history(get_archive_topic(get_partition(&topic)))?;
+            self.pull_archive(self.list_linked_homes(&topic), get_partition(&topic))?;
         }
         if self.ingest.requested_ids.insert(dependency) {
             self.pull_events(
@@ -214,14 +240,48 @@ impl Holder {
 
     pub(super) fn acknowledge_publishes(&mut self) -> Result<()> {
         for publish in std::mem::take(&mut self.ingest.uncommitted) {
-            let receipt = Receipt::sign(&self.context.key, &publish.ids);
-            let request @ PeerRequest { topic, .. } = publish.request;
-            if !publish.has_stand_in {
-                self.respond_to_publish(request, Ok(receipt));
-            } else {
-                let homes = self.report_standing_in(topic, true)?;
-                self.send_to_router(RouterInput::StandInReceipt { request, receipt, homes });
+            if !self.ingest.lacks_archive(&publish) {
+                self.sign_receipt(&publish)?;
+                continue;
             }
+            // Without its invitation, a new member would never find the events.
+            let partition = get_partition(&publish.request.topic);
+            let peers = publish.archive_sources.iter().map(|&(peer, _)| peer).collect();
+            self.pull_archive(peers, partition)?;
+            if self.ingest.parked_cost < MAX_PARKED_COST {
+                self.ingest.parked_cost += publish.cost;
+                self.ingest.park_count += 1;
+                self.ingest.unsigned.insert((partition, self.ingest.park_count), publish);
+            } else {
+                self.respond_to_publish(publish.request, Err(OVERLOADED));
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs the receipts that have waited for the archive of `partition`.
+    pub(super) fn finish_archive_copy(
+        &mut self,
+        source: RelayId,
+        partition: Partition,
+    ) -> Result<()> {
+        self.ingest.copied_archives.entry(source).and_modify(|copied| copied.1.insert(partition));
+        let keys = (partition, 0)..=(partition, u64::MAX);
+        for (_, publish) in Vec::from_iter(self.ingest.unsigned.extract_if(keys, |_, _| true)) {
+            self.ingest.parked_cost -= publish.cost;
+            self.sign_receipt(&publish)?;
+        }
+        Ok(())
+    }
+
+    fn sign_receipt(&mut self, publish: &Publish) -> Result<()> {
+        let receipt = Receipt::sign(&self.context.key, &publish.ids);
+        let request @ PeerRequest { topic, .. } = publish.request;
+        if publish.has_stand_in {
+            let homes = self.report_standing_in(topic, true)?;
+            self.send_to_router(RouterInput::StandInReceipt { request, receipt, homes });
+        } else {
+            self.respond_to_publish(request, Ok(receipt));
         }
         Ok(())
     }
@@ -229,8 +289,13 @@ impl Holder {
     /// Refuses every publish that may have lost staged events to a full disk. That includes the
     /// parked ones, whose receipts would cover the events before the one that waits.
     pub(super) fn refuse_uncommitted_publishes(&mut self) {
-        let Ingest { parked, ready, uncommitted, .. } = std::mem::take(&mut self.ingest);
-        for publish in uncommitted.into_iter().chain(ready).chain(parked.into_values()) {
+        let Ingest { parked, ready, uncommitted, unsigned, .. } = std::mem::take(&mut self.ingest);
+        for publish in uncommitted
+            .into_iter()
+            .chain(ready)
+            .chain(parked.into_values())
+            .chain(unsigned.into_values())
+        {
             self.respond_to_publish(publish.request, Err(FULL));
         }
     }
@@ -240,6 +305,8 @@ impl Holder {
         self.ingest.requested_ids.clear();
         self.ingest.missing_wraps_times.retain(|_, time| now < *time + MISSING_WRAPS_MEMORY);
         let expired = self.ingest.parked.extract_if(.., |_, publish| publish.expires_at <= now);
+        self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
+        let expired = self.ingest.unsigned.extract_if(.., |_, publish| publish.expires_at <= now);
         self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
     }
 

@@ -108,9 +108,20 @@ impl Holder {
     pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            HolderInput::Publish { request, envelopes, has_stand_in, is_repair } => {
-                self.ingest_publish(request, &envelopes, has_stand_in, is_repair, now)
-            }
+            HolderInput::Publish {
+                request,
+                envelopes,
+                has_stand_in,
+                is_repair,
+                archive_sources,
+            } => self.ingest_publish(
+                request,
+                &envelopes,
+                has_stand_in,
+                is_repair,
+                archive_sources,
+                now,
+            ),
             HolderInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
             HolderInput::RequestCopyReport(peer, request_id) => {
@@ -251,6 +262,7 @@ impl Holder {
     fn remove_peer(&mut self, id: RelayId) -> Result<()> {
         self.peers.remove(&id);
         self.accepted.remove_peer(id);
+        self.ingest.remove_peer(id);
         self.interrupt_pulls_from(id)?;
         self.update_progress();
         Ok(())

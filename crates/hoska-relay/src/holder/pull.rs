@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
-use hoska_wire::placement::get_partition;
+use hoska_wire::placement::{Partition, get_partition};
 use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::Holder;
 use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
+use crate::invitation_archive::get_archive_topic;
 use crate::message::Peer;
 use crate::protocol::{Lane, PeerFrame, PullResponse, parse_publish};
 use crate::storage::Result;
@@ -53,6 +54,8 @@ pub(super) enum Purpose {
     Repair,
     /// What a stand-in needs before it can save anything.
     ControlHistory,
+    /// The invitations of a partition, ahead of a scan.
+    Archive,
 }
 
 /// How a pull has gone, from best to worst.
@@ -161,6 +164,13 @@ impl Holder {
         self.try_start_pull(peer, topic, Purpose::ControlHistory, work)
     }
 
+    pub(super) fn pull_archive(&mut self, peers: Vec<Peer>, partition: Partition) -> Result<()> {
+        peers.into_iter().try_for_each(|peer| {
+            let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
+            self.try_start_pull(peer, get_archive_topic(partition), Purpose::Archive, work)
+        })
+    }
+
     /// Starts a pull unless `peer` has too many, or one that does the same work.
     fn try_start_pull(
         &mut self,
@@ -191,7 +201,7 @@ impl Holder {
         let push_quota = match purpose {
             // A stand-in starts empty, so the dependencies that it lacks are history to subscribers.
             Purpose::Dependencies | Purpose::Repair if !is_home => 0,
-            Purpose::Offer(Lane::Scan(_)) | Purpose::ControlHistory => 0,
+            Purpose::Offer(Lane::Scan(_)) | Purpose::ControlHistory | Purpose::Archive => 0,
             _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
@@ -322,6 +332,9 @@ impl Holder {
         }
         self.pulls.counts.entry(pull.peer.id).and_modify(|count| *count -= 1);
         self.pulls.exclusive.remove(&(pull.peer.id, pull.topic, pull.purpose));
+        if pull.purpose == Purpose::Archive && outcome < Outcome::Interrupted {
+            self.finish_archive_copy(pull.peer.id, get_partition(&pull.topic))?;
+        }
         Ok(())
     }
 

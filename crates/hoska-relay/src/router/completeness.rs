@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::RelayId;
-use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT};
+use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT, get_partition};
+use hoska_wire::{RelayId, Topic};
 
 use super::Router;
 use crate::endpoint::Time;
-use crate::message::Peer;
+use crate::message::{ArchiveSource, Peer};
 use crate::protocol::{CopyReport, HolderState, PeerFrame, PeerRequestId};
 use crate::topology::{PartitionSet, Topology};
 
@@ -164,6 +164,24 @@ impl Router {
             directory.find_relay(id).is_some()
         });
         self.is_completeness_stale = true;
+    }
+
+    /// Lists the other homes of `topic` that are heard, if this home has caught up with none of them.
+    pub(super) fn list_archive_sources(&self, topic: &Topic, now: Time) -> Vec<ArchiveSource> {
+        let (partition, mut sources) = (get_partition(topic), Vec::new());
+        for id in self.topology.get_homes(partition).iter().filter(|id| self.is_heard(id, now)) {
+            if let Some(((peer, _), source)) =
+                self.find_peer(id).zip(self.completeness.sources.get(id))
+            {
+                if source.current.contains(partition)
+                    || !self.completeness.homes.contains(partition)
+                {
+                    return Vec::new();
+                }
+                sources.push((peer, source.request_id));
+            }
+        }
+        sources
     }
 
     /// Tells the holder whether every other relay has this directory. A report shows that the

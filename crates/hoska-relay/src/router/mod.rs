@@ -205,6 +205,7 @@ impl Router {
                     &envelopes,
                     has_stand_in,
                     is_repair,
+                    now,
                 );
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {

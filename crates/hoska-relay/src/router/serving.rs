@@ -131,6 +131,7 @@ impl Router {
         envelopes: &EnvelopeBatch,
         has_stand_in: bool,
         is_repair: bool,
+        now: Time,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
@@ -140,6 +141,7 @@ impl Router {
                         envelopes,
                         has_stand_in,
                         is_repair,
+                        archive_sources: self.list_archive_sources(&topic, now),
                     });
                 }
                 OVERLOADED

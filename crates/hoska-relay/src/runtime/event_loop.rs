@@ -10,7 +10,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use super::dispatch::Dispatcher;
 use super::mailbox::PollMailbox;
 use super::pacer::Pacer;
-use super::send_limit::{MAX_UNSENT_LENGTH, SendLimit};
+use super::send_limit::{MAX_LIVE_CHUNK_LENGTH, MAX_UNSENT_LENGTH, MIN_UNSENT_LENGTH, SendLimit};
 use super::stream::TlsStream;
 use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
 
@@ -217,7 +217,8 @@ impl<E: Endpoint> EventLoop<E> {
             return;
         }
         self.write_buffer.clear();
-        let max_length = socket.send_limit.get_chunk_length();
+        let max_length = if E::HAS_SLOW_PEERS { MAX_LIVE_CHUNK_LENGTH } else { usize::MAX };
+        let max_length = max_length.min(socket.send_limit.get_chunk_length());
         let state = self.endpoint.take_output(key, &mut self.write_buffer, max_length, now);
         self.record_unpaced_write(key, now);
         self.send_buffer(key, state, now);
@@ -229,9 +230,12 @@ impl<E: Endpoint> EventLoop<E> {
         let Socket { stream, send_limit, .. } = socket;
         let max_length =
             if E::HAS_SLOW_PEERS { send_limit.get_unsent_length() } else { MAX_UNSENT_LENGTH };
+        // The kernel accepts a write beyond the limit if it can append that to its last buffer.
+        let may_exceed_limit = E::HAS_SLOW_PEERS && self.write_buffer.len() >= MIN_UNSENT_LENGTH;
         let result = (stream.limit_unsent_bytes(max_length))
             .and_then(|()| stream.write(&self.write_buffer))
-            .and_then(|()| stream.flush());
+            .and_then(|()| stream.flush())
+            .map(|is_flushed| is_flushed && (!may_exceed_limit || stream.is_writable()));
         send_limit.record_write(E::HAS_SLOW_PEERS && matches!(result, Ok(false)), now);
         match (result, state) {
             (Err(error), _) => self.close_failed_socket(key, &error, now),

@@ -163,15 +163,17 @@ fn load_topology(config: &RelayConfig) -> Result<(Topology, Confirmation), FileE
     if let Some(error) = saved.as_ref().err().filter(|_| path.exists()) {
         tracing::warn!(%error, "ignoring the saved directory");
     }
+    let newest = files::read_json(&get_newest_path(&config.directory_file)).ok();
     Ok(match saved.ok() {
         Some(saved) => {
             let is_presumed = config.data_dir.join(PRESUMED_MARKER_FILE).exists();
             let confirmation =
                 if is_presumed { Confirmation::Presumed } else { Confirmation::Inherited };
+            // `data_dir` may have been full, or may be an old copy.
+            let saved = newest.and_then(|newest| saved.try_update(newest)).unwrap_or(saved);
             (saved.try_update(topology.signed().clone()).unwrap_or(saved), confirmation)
         }
         None => {
-            let newest = files::read_json(&get_newest_path(&config.directory_file)).ok();
             let topology =
                 newest.and_then(|it| topology.try_update_from_peer(it)).unwrap_or(topology);
             let is_current = topology.directory().relays.len() == 1

@@ -76,7 +76,7 @@ impl Connector {
         write_frame(&mut stream, &response).await
     }
 
-    /// Completes once the relay uses `directory`, which it may already have from another relay.
+    /// Completes once the relay uses and has saved `directory`, which it may already have from another relay.
     async fn adopt_directory(
         &self,
         directory: SignedDirectory,
@@ -94,8 +94,15 @@ impl Connector {
         if is_operator {
             self.mailboxes.router.send(Command::Input(RouterInput::OperatorConfirmation));
         }
-        while self.context.get_status().directory_version < version {
+        // An unconfirmed directory is not saved, and the relay then admits no device after a restart.
+        let is_save_due = is_operator || self.context.is_directory_confirmed();
+        while self.context.get_status().directory_version < version
+            || (is_save_due && self.context.saved_directory.lock().0 < version)
+        {
             sleep(STATUS_POLL_INTERVAL).await;
+        }
+        if is_save_due && !self.context.saved_directory.lock().1 {
+            return AdminResponse::DirectoryNotSaved;
         }
         AdminResponse::Status(self.context.get_status())
     }
@@ -126,16 +133,20 @@ impl Connector {
         loop {
             let confirmation = self.context.get_confirmation();
             let topology = topologies.borrow_and_update().clone();
-            let state = Some((topology.directory().version, confirmation));
+            let version = topology.directory().version;
+            let state = Some((version, confirmation));
             // A saved directory counts as confirmed at the next start.
             if state != saved_state && confirmation > Confirmation::Missing {
                 let (data_dir, directory_file) = (data_dir.clone(), directory_file.clone());
                 let write = tokio::task::spawn_blocking(move || {
-                    save_directory(&topology, confirmation, &data_dir, &directory_file)
+                    let result = save_directory(&topology, confirmation, &data_dir);
+                    (result, copy_directory(&topology, &directory_file))
                 });
-                match write.await {
-                    Ok(Ok(())) => (saved_state, has_failed) = (state, false),
-                    Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
+                let Ok((result, is_copied)) = write.await else { return };
+                *self.context.saved_directory.lock() = (version, result.is_ok() || is_copied);
+                match result {
+                    Ok(()) => (saved_state, has_failed) = (state, false),
+                    Err(error) if !std::mem::replace(&mut has_failed, true) => {
                         tracing::warn!(%error, "cannot save the directory; retrying every second");
                     }
                     _ => {}
@@ -156,7 +167,6 @@ fn save_directory(
     topology: &Topology,
     confirmation: Confirmation,
     data_dir: &Path,
-    directory_file: &Path,
 ) -> Result<(), FileError> {
     let marker = data_dir.join(PRESUMED_MARKER_FILE);
     if confirmation == Confirmation::Presumed && !marker.exists() {
@@ -166,13 +176,18 @@ fn save_directory(
     if confirmation > Confirmation::Presumed && marker.exists() {
         std::fs::remove_file(&marker).map_err(FileError::io(&marker))?;
     }
-    let configured = files::read_json::<SignedDirectory>(directory_file);
-    if configured.is_ok_and(|it| it.get_version() < topology.directory().version)
-        && let Err(error) = files::write_json(&get_newest_path(directory_file), topology.signed())
-    {
-        tracing::warn!(%error, "cannot copy the directory; update directory_file before emptying data_dir");
-    }
     Ok(())
+}
+
+/// Returns true if a start would find the directory outside `data_dir`.
+fn copy_directory(topology: &Topology, directory_file: &Path) -> bool {
+    let configured = files::read_json::<SignedDirectory>(directory_file);
+    configured.is_ok_and(|configured| configured == *topology.signed())
+        || files::write_json(&get_newest_path(directory_file), topology.signed())
+            .inspect_err(|error| {
+                tracing::warn!(%error, "cannot copy the directory; update directory_file before emptying data_dir");
+            })
+            .is_ok()
 }
 
 pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {

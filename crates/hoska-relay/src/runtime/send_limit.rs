@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use crate::endpoint::{OUTPUT_CHUNK_LENGTH, Time};
 
-const MIN_UNSENT_LENGTH: usize = 4 << 10;
+/// The most live bytes in one write to a device, which is one TLS record. The first write of a burst
+/// precedes any measurement of the link.
+pub(super) const MAX_LIVE_CHUNK_LENGTH: usize = 16 << 10;
+pub(super) const MIN_UNSENT_LENGTH: usize = 4 << 10;
 pub(super) const MAX_UNSENT_LENGTH: usize = 128 << 10;
 /// The limit doubles if a full socket has room again sooner, and halves if that takes longer.
 const DRAIN_TIMES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 
 use hoska_wire::signature::PublicKey;
 use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Ends a connection whose peer acknowledges nothing, and so frees the output that waits for it.
 #[cfg(target_os = "linux")]
@@ -96,6 +97,12 @@ impl TlsStream {
             }
         }
         Ok(true)
+    }
+
+    /// If this returns false, the socket gets an event when it has room, as after a refused write.
+    pub fn is_writable(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::OUT)];
+        poll(&mut descriptors, Some(&Timespec::default())) != Ok(0)
     }
 
     /// Sends as much of the end of the stream as the socket accepts.

@@ -8,8 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{
-    FrontCoded, Handle, HolderVersion, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription,
-    SubscriptionMode,
+    Handle, HolderVersion, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription, SubscriptionMode,
 };
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, Envelope, ShortId, Topic, WrapHint};
@@ -232,8 +231,11 @@ impl Shard {
                 continue;
             }
             let generation = session.outbox.generation();
-            let has_previous =
-                !is_long && subscriber.generation.replace(generation) == Some(generation);
+            let is_overtaking = is_urgent && session.outbox.is_behind();
+            subscriber.generation.take_if(|_| is_overtaking);
+            let has_previous = !is_long
+                && !is_overtaking
+                && subscriber.generation.replace(generation) == Some(generation);
             let frame = &mut frames[usize::from(has_previous)];
             if has_wraps {
                 *frame = None;
@@ -246,9 +248,9 @@ impl Shard {
                     );
                 }
                 let previous = if has_previous { &state.previous[..] } else { &[] };
-                encode_delivery(previous, envelope, subscriber.wrap_hint)
+                SharedFrame::encode_delivery(previous, &envelope.trim_wraps(subscriber.wrap_hint))
             });
-            session.outbox.push_live(subscriber.handle, frame, now);
+            session.outbox.push_frame(subscriber.handle, frame, is_overtaking, now);
             if is_urgent || session.outbox.live_length() >= COALESCING_LENGTH {
                 self.scheduler.write_now(subscriber.connection, &mut session.write_state, now);
             } else {
@@ -353,8 +355,4 @@ impl Shard {
             }
         }
     }
-}
-
-fn encode_delivery(previous: &[u8], envelope: &Envelope, wrap_hint: WrapHint) -> SharedFrame {
-    SharedFrame::encode_delivery(FrontCoded::compress(previous, &envelope.trim_wraps(wrap_hint)))
 }

@@ -1,4 +1,4 @@
-//! The output of one device connection: responses, live frames, short answers, and then backlog.
+//! The output of one device connection: responses, urgent messages, live frames, short answers, and then backlog.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,19 +18,24 @@ const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_LIVE_LENGTH: usize = 8 << 20;
 /// The clock follows this many bytes of live frames, so that the device can measure their queue.
 const CLOCK_INTERVAL_LENGTH: u32 = 4 << 10;
+/// An urgent message overtakes the live frames if they exceed this length.
+const MAX_URGENT_WAIT_LENGTH: usize = 4 << 10;
 /// The capacity that an empty live queue keeps.
 const RETAINED_CAPACITY: usize = 64;
 
 /// A frame that is encoded once for all subscribers, who differ only in their handle.
 #[derive(Clone, Debug)]
 pub(super) struct SharedFrame(
-    /// The index of the handle in the encoding, then the encoding with the handle 0.
+    /// The index of the handle in the encoding, the number of bytes that front coding has elided,
+    /// those bytes, and then the encoding with the handle 0.
     Arc<[u8]>,
 );
 
 impl SharedFrame {
-    pub fn encode_delivery(envelope: FrontCoded) -> Self {
-        Self::encode(1, &RelayFrame::Deliver { handle: 0, envelope })
+    pub fn encode_delivery(previous: &[u8], encoding: &Bytes) -> Self {
+        let envelope = FrontCoded::compress(previous, encoding);
+        let prefix = &encoding[..envelope.shared_length.into()];
+        Self::encode_with_prefix(1, prefix, &RelayFrame::Deliver { handle: 0, envelope })
     }
 
     pub fn encode_offer(manifest: Manifest) -> Self {
@@ -50,15 +55,38 @@ impl SharedFrame {
     }
 
     fn encode(handle_index: u8, frame: &RelayFrame) -> Self {
+        Self::encode_with_prefix(handle_index, &[], frame)
+    }
+
+    fn encode_with_prefix(handle_index: u8, prefix: &[u8], frame: &RelayFrame) -> Self {
         let mut bytes = Vec::with_capacity(512);
-        bytes.push(handle_index);
+        bytes.extend([handle_index, prefix.len() as u8]);
+        bytes.extend_from_slice(prefix);
         codec::encode_into(frame, &mut bytes);
         Self(bytes.into())
     }
 
+    /// Returns the elided bytes and the encoding.
+    fn split_prefix(&self) -> (&[u8], &[u8]) {
+        self.0[2..].split_at(self.0[1].into())
+    }
+
+    fn get_length(&self) -> usize {
+        1 + self.split_prefix().1.len()
+    }
+
+    /// Returns the same delivery without front coding, or `None` for any other frame.
+    fn expand_delivery(&self) -> Option<Self> {
+        let (prefix, encoding) = self.split_prefix();
+        let RelayFrame::Deliver { envelope, .. } = codec::decode(encoding).ok()? else {
+            return None;
+        };
+        Some(Self::encode_delivery(&[], &envelope.expand(prefix).ok()?))
+    }
+
     /// Appends what [`codec::write_frame`] would for the frame with `handle`.
     fn write(&self, mut handle: Handle, buffer: &mut Vec<u8>) {
-        let (before, after) = self.0[1..].split_at(usize::from(self.0[0]));
+        let (before, after) = self.split_prefix().1.split_at(usize::from(self.0[0]));
         let handle_length = (handle | 1).ilog2() as usize / 7 + 1;
         let length = (before.len() + handle_length + after.len() - 1) as u32;
         buffer.extend_from_slice(&length.to_be_bytes()[1..]);
@@ -78,6 +106,11 @@ pub(super) type Generation = u32;
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     live: VecDeque<(Handle, SharedFrame)>,
+    /// Deliveries without front coding, which precede `live`.
+    urgent: VecDeque<(Handle, SharedFrame)>,
+    /// The subscriptions whose next delivery in `live` is not coded against the last written one.
+    overtaken_handles: BTreeSet<Handle>,
+    /// That of `live` and `urgent`.
     live_length: usize,
     live_since: Time,
     /// The bytes of live frames that have been written since their last clock.
@@ -130,7 +163,7 @@ impl Outbox {
 
     /// Returns true if nothing but backlog is queued.
     pub fn is_empty(&self) -> bool {
-        self.live.is_empty()
+        self.live_length == 0
             && self.skipped_handles.is_empty()
             && self.responses.is_empty()
             && self.short_answers.is_empty()
@@ -186,19 +219,38 @@ impl Outbox {
         if self.live_length > SLOW_READER_LENGTH
             && (self.live_length > MAX_LIVE_LENGTH || now > self.live_since + SLOW_READER_TIMEOUT)
         {
-            self.skipped_handles.extend(std::mem::take(&mut self.live).iter().map(|entry| entry.0));
+            for queue in [&mut self.live, &mut self.urgent] {
+                self.skipped_handles.extend(std::mem::take(queue).iter().map(|entry| entry.0));
+            }
             self.live_length = 0;
         }
     }
 
     pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
+        self.push_frame(handle, frame, false, now);
+    }
+
+    /// Returns true if an urgent message should overtake the queued frames.
+    pub fn is_behind(&self) -> bool {
+        self.live_length > MAX_URGENT_WAIT_LENGTH
+    }
+
+    /// With `is_overtaking`, neither `frame` nor the next delivery of `handle` may be front-coded.
+    pub fn push_frame(
+        &mut self,
+        handle: Handle,
+        frame: &SharedFrame,
+        is_overtaking: bool,
+        now: Time,
+    ) {
         self.discard_stale_live(now);
-        if self.live.is_empty() {
+        if self.live_length == 0 {
             self.live_since = now;
         }
         if self.skipped_handles.is_empty() {
-            self.live_length += frame.0.len();
-            self.live.push_back((handle, frame.clone()));
+            self.live_length += frame.get_length();
+            let queue = if is_overtaking { &mut self.urgent } else { &mut self.live };
+            queue.push_back((handle, frame.clone()));
         } else {
             self.skipped_handles.insert(handle);
         }
@@ -207,7 +259,9 @@ impl Outbox {
     /// Drops the live frames of `handles`.
     pub fn discard_live(&mut self, handles: &BTreeSet<Handle>) {
         self.live.retain(|(handle, _)| !handles.contains(handle));
-        self.live_length = self.live.iter().map(|(_, frame)| frame.0.len()).sum();
+        self.urgent.retain(|(handle, _)| !handles.contains(handle));
+        let frames = self.live.iter().chain(&self.urgent);
+        self.live_length = frames.map(|(_, frame)| frame.get_length()).sum();
     }
 
     /// Drops the long answers. Returns their requests and their total length.
@@ -237,21 +291,37 @@ impl Outbox {
         self.take_responses(buffer);
         let end = buffer.len() + max_length;
         while buffer.len() < end
-            && let Some((handle, frame)) = self.live.pop_front()
+            && let Some((handle, frame)) = self.pop_live()
         {
-            self.live_length -= frame.0.len();
             frame.write(handle, buffer);
-            self.untimed_length += frame.0.len() as u32;
+            self.untimed_length += frame.get_length() as u32;
             if self.untimed_length >= CLOCK_INTERVAL_LENGTH {
                 self.untimed_length = 0;
                 codec::write_frame(&RelayFrame::Clock(now.as_millis() as u32), buffer);
             }
         }
-        if self.live.is_empty() {
+        if self.live_length == 0 {
             self.live.shrink_to(RETAINED_CAPACITY);
+            self.urgent.shrink_to_fit();
+            self.overtaken_handles.clear();
         }
         self.answers_length -= self.short_answers.len();
         buffer.extend_from_slice(&std::mem::take(&mut self.short_answers));
+    }
+
+    fn pop_live(&mut self) -> Option<(Handle, SharedFrame)> {
+        let is_overtaking = !self.urgent.is_empty();
+        let (handle, frame) = self.urgent.pop_front().or_else(|| self.live.pop_front())?;
+        self.live_length -= frame.get_length();
+        if is_overtaking {
+            self.overtaken_handles.insert(handle);
+        } else if self.overtaken_handles.contains(&handle)
+            && let Some(expanded) = frame.expand_delivery()
+        {
+            self.overtaken_handles.remove(&handle);
+            return Some((handle, expanded));
+        }
+        Some((handle, frame))
     }
 
     /// Appends long answers to `buffer` until they reach `max_length`, and returns their number.
@@ -281,7 +351,7 @@ mod tests {
         let envelope = FrontCoded { shared_length: 71, suffix: payload.clone() };
         for handle in [0, 1, 127, 128, 16_383, 16_384, Handle::MAX] {
             let (mut actual, mut expected) = (Vec::new(), Vec::new());
-            SharedFrame::encode_delivery(envelope.clone()).write(handle, &mut actual);
+            SharedFrame::encode_delivery(&[7; 71], &vec![7; 371].into()).write(handle, &mut actual);
             SharedFrame::encode_broadcast(payload.clone()).write(handle, &mut actual);
             SharedFrame::encode_announcement(ids.clone()).write(handle, &mut actual);
             for frame in [

@@ -40,6 +40,25 @@ fn front_coding_elides_the_header_and_serves_a_late_subscriber() {
 }
 
 #[test]
+fn urgent_messages_overtake_the_queue_of_a_slow_reader() {
+    let mut cluster = Cluster::start(3);
+    let group = cluster.create_group(1);
+    let reader = cluster.connect_subscriber(0, group.topic);
+    let messages = group.create_messages(50);
+    let urgent = [(); 2].map(|()| group.create_event(Class::Urgent, 9));
+    cluster.save_events(0, &messages[..1]);
+    cluster.devices[reader].is_reading_paused = true;
+    for events in [&messages[1..30], &urgent[..1], &messages[30..40], &urgent[1..]] {
+        cluster.save_events(0, events);
+    }
+    cluster.devices[reader].is_reading_paused = false;
+    cluster.run_seconds(1);
+    cluster.save_events(0, &messages[40..]);
+    let expected = [&messages[..1], &urgent, &messages[1..]].concat();
+    assert_eq!(cluster.devices[reader].get_delivered_ids(), list_ids(&expected));
+}
+
+#[test]
 fn auditor_receives_ids_and_an_unsubscribed_device_nothing() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);

@@ -108,6 +108,27 @@ fn home_of_the_group_that_was_down_obtains_the_invitation() {
 }
 
 #[test]
+fn home_that_is_catching_up_signs_only_with_the_invitation() {
+    let mut cluster = Cluster::start(6);
+    let group = cluster.create_group(1);
+    let homes = cluster.rank_relays(group.topic);
+    cluster.kill_relay(homes[0]);
+    let invitation = save_invitation(&mut cluster, homes[1], &group);
+    cluster.kill_relay(homes[2]);
+    cluster.nodes[homes[1]].is_backlog_paused = true;
+    cluster.restart_relay(homes[0]);
+    cluster.run_seconds(3);
+    let sender = cluster.connect_device(homes[1]);
+    let request = cluster.devices[sender].send_publish(&[group.create_message()]);
+    cluster.run_steps(50);
+    let id = cluster.get_id(homes[0]);
+    assert!(!cluster.devices[sender].outcomes[request].receipts.contains(&id));
+    cluster.nodes[homes[1]].is_backlog_paused = false;
+    assert!(cluster.wait_for_outcome(sender, request).receipts.contains(&id));
+    check_survival(&mut cluster, homes[0], &invitation);
+}
+
+#[test]
 fn relay_that_becomes_a_home_of_the_group_obtains_the_invitation() {
     let (mut cluster, group, invitation, ranking) = start_with_uninvolved_stand_in();
     let drained_id = cluster.get_id(ranking[0]);

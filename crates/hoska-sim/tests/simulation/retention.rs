@@ -88,9 +88,11 @@ fn reply_brings_back_its_expired_parent() {
 }
 
 /// Lets a thread of three messages expire, of which the joiner 2 may read only the last.
-fn expire_thread() -> (Run, Range<usize>) {
+fn expire_thread(is_retention_set_first: bool) -> (Run, Range<usize>) {
     let mut run = Run::start(3, 2);
-    run.apply(Step::SetRetention(RETENTION_SECONDS));
+    if is_retention_set_first {
+        run.apply(Step::SetRetention(RETENTION_SECONDS));
+    }
     // Relays compact their logs only if much has expired.
     run.send_many(0, MESSAGE_COUNT);
     let first = run.send(0);
@@ -99,6 +101,9 @@ fn expire_thread() -> (Run, Range<usize>) {
     run.grant(0, 2);
     let third = run.reply(0, second);
     run.wait_until(|run| run.is_applied(2, third));
+    if !is_retention_set_first {
+        run.apply(Step::SetRetention(RETENTION_SECONDS));
+    }
     run.rotate(0);
     run.wait(u64::from(RETENTION_SECONDS) * 1300);
     assert_eq!(count_stored(&run, &(first..third + 1)), 0);
@@ -107,18 +112,27 @@ fn expire_thread() -> (Run, Range<usize>) {
 
 #[test]
 fn reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered() {
-    let (mut run, thread) = expire_thread();
+    let (mut run, thread) = expire_thread(false);
     let reply = run.reply(2, thread.end - 1);
     run.wait_until(|run| {
         run.is_applied(0, reply) && count_stored(run, &(thread.start..reply + 1)) == 4
     });
 }
 
+#[test]
+fn reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread() {
+    check_reply_without_members(true);
+}
+
 /// Expected failure: the known issue N8.
 #[test]
 #[should_panic(expected = "the reply is not saved")]
-fn reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread() {
-    let (mut run, thread) = expire_thread();
+fn reply_is_saved_although_its_thread_arrived_before_retention_was_set() {
+    check_reply_without_members(false);
+}
+
+fn check_reply_without_members(is_retention_set_first: bool) {
+    let (mut run, thread) = expire_thread(is_retention_set_first);
     run.set_offline(&[0, 1], true);
     let reply = run.reply(2, thread.end - 1);
     run.wait(10_000);

@@ -21,6 +21,7 @@ const WORK_FACTOR: u8 = 17;
 const MAX_PASSPHRASE_LENGTH: usize = 1024;
 /// The header of a backup has about 200 bytes.
 const MAX_HEADER_LENGTH: u64 = 16 << 10;
+const VERSION_PREFIX: &[u8] = b"age-encryption.org/v";
 /// The start of the last line of a header.
 const HEADER_END: &[u8] = b"\n--- ";
 
@@ -111,6 +112,11 @@ pub(super) fn decrypt_backup(
     let mut head = Vec::new();
     let result = input.by_ref().take(MAX_HEADER_LENGTH).read_to_end(&mut head);
     result.map_err(|source| convert_read_error(path, source))?;
+    if let Some([version @ b'2'..=b'9', b'\n', ..]) = head.strip_prefix(VERSION_PREFIX) {
+        let (path, version) = (path.display(), char::from(*version));
+        let reason = format!("{path} has age format version {version}; this release supports 1");
+        return Err(Error::from_argument("backup", reason));
+    }
     if !head.windows(HEADER_END.len()).any(|window| window == HEADER_END) {
         return Err(Error::DamagedBackup(path.to_owned()));
     }

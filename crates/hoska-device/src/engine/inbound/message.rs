@@ -1,5 +1,7 @@
 //! The processor of messages and attachment chunks.
 
+use std::time::Duration;
+
 use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Author, Group, Message, Rejection};
 use hoska_wire::{Class, Envelope, EventId, codec};
@@ -25,8 +27,15 @@ impl Transaction<'_> {
             KeyAccess::Unentitled(expected) if expected != header.epoch => {
                 Rejection::WrongEpoch { actual: header.epoch, expected }
             }
-            // It does not wait for its parent, or one reply would pull in a whole unreadable thread.
-            KeyAccess::Unentitled(_) => return Ok(self.gate.settle_opaque(ready)?),
+            // It does not wait for its parent, or a reply would wait for a whole unreadable thread.
+            KeyAccess::Unentitled(_) => {
+                // Once the thread has expired, the author of a further reply must upload all of it.
+                if let Some(&parent) = header.dependencies.first().filter(|_| self.has_retention())
+                {
+                    self.gate.request(parent, envelope.topic(), Duration::ZERO)?;
+                }
+                return Ok(self.gate.settle_opaque(ready)?);
+            }
             KeyAccess::Missing => {
                 return Ok(self
                     .gate
