@@ -44,7 +44,19 @@ Inviting all silent members again instead would put up to 690 notices ahead of t
 **Cost.** Every relay stores every invitation. That was not measured at the fleet's size.
 
 **Limit.** A stand-in that was down, full or not yet installed misses that copy. A courier does not know an invitation's group, and
-earlier releases did not name it. A returning home also signs before its first scan has ended. The loss then takes the inviting device and every disk that has the invitation.
+earlier releases did not name it. A returning home that hears no other also signs without them. The loss then takes the inviting device and every disk that has the invitation.
 Refusing to sign in those cases would stop all saving on a side without a home. Closing it needs the invitations inside the grant, which changes the event format.
 
 **Tests.** `invitations::*` in the relay's core tests, one of them an expected failure for the limit, and `saving::invitation_is_uploaded_with_its_group`.
+
+## Homes that are catching up
+
+An independent tester (a model) of the operator's tools lost over 50 of 80 saved messages with `operator/catching_up_home_saves_without_the_invitation`. A returning home fetched a message's keys ahead of its scan
+and signed, long before the scan reached the archive.
+
+A home that has caught up on a partition with none of the homes that it hears now copies the archive from one of them before it signs. It delivers the event meanwhile. Waiting for every relay would let one
+that hangs stop all saving. A stand-in now asks every linked home for the archive, and not only the first.
+
+**Cost.** During a catch-up, the first receipt of each partition takes up to three more round trips between relays.
+
+**Test.** `home_that_is_catching_up_signs_only_with_the_invitation`.

@@ -15,9 +15,13 @@ A dependency that a holder names, that an own batch really has, and that the dev
 
 Letting holders store a message below the horizon without its parent would need no other member. But the receipt would then not cover what an entitled recipient needs, and a holder cannot tell whether the publisher still has the parent.
 
+That left the reply waiting until a member with the top of the thread was connected at the same time. With retention, a device now requests the parent of each opaque message at once, without waiting for it.
+Relays keep a thread as long as any reply to it, so whoever gets a message gets its thread too. The cost is the download of ciphertext that the user cannot read, so networks without retention are spared.
+The test is `reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread`.
+
 ## What remains
 
-The reply waits, with the refusal shown, until a member that has the top of the thread is connected at the same time. If no such member is left, it is never saved. The homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
-The expected failure is `reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread`.
+A device that got the opaque message before retention was set, or with an earlier release, still depends on another member. Its reply shows the refusal, and the homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
+The expected failure is `reply_is_saved_although_its_thread_arrived_before_retention_was_set`.
 
 Test: `reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered`.

@@ -1,6 +1,6 @@
 # Storms, lossy links and slow disks exceed ten seconds
 
-Rows K57, K58, K59, K74, K75, K76, K77 and K81, rank 3. Status: not reached.
+Rows K57, K58, K59, K74, K75, K76, K77 and K81, rank 3. Status: open.
 
 **Found by** the developers' own benchmarks and reviews.
 
@@ -12,8 +12,15 @@ packets is not avoided (K81). None was measured again.
 **Cause.** Relays accept work that their uplinks and disks cannot finish in time. See [join storms](join-storms.md),
 [uplink congestion](uplink-congestion.md) and [the fleet runs](fleet-runs.md).
 
-**Candidate.** Refuse new catch-ups explicitly while accepted ones would be late.
+**Refusing in time.** `sync/saturated_uplink_delays_accepted_messages` reduces the storms to eight members behind 1 Mbit/s: 1,386 of 2,400 deliveries were late. All 300 messages had
+their receipts before the uplink had built a queue. Three remedies were weighed against that run, and none was built.
 
-**Tests.** `scenarios/*-storm.toml` and `t11-lossy-live.toml`, which CI does not run, because their results depend on
+| Remedy | Why not |
+|---|---|
+| Tell all edges of one edge's lag, so that they refuse too | The lag follows the receipts. One congested or dishonest relay could also stop all sending. |
+| Refuse by the predicted delivery time | An idle relay has the same state behind 1 Mbit/s and behind 1 Gbit/s. It needs a configured rate, and the audience of each topic at every edge. |
+| Refuse new catch-ups | Edges already refuse pages after 3 s. The events are saved and reachable, so a refused catch-up is late too. |
+
+**Tests.** That script is an expected failure. The full storms are `scenarios/*-storm.toml` and `t11-lossy-live.toml`, which CI does not run, because their results depend on
 the machine. K77 has the expected failure `upload_resumes_after_a_restart_of_the_relays`, and K81 has `operator/silent_address_family_is_not_avoided`.
 The simulator does not show K76: with commits of 8 s on every relay, neither a grant nor ten messages were late.
