@@ -182,8 +182,9 @@ pub trait Replica {
     /// Records how many messages each epoch had when a relay deleted them.
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
 
-    /// Records that a complete holder, which has deleted events of their topic, lacks `ids`.
-    fn record_denied_events(&mut self, ids: &[ShortId]);
+    /// Records that a complete holder, which has deleted events of their topic, lacks `ids`. Returns
+    /// true if that is new for any of them.
+    fn record_denied_events(&mut self, ids: &[ShortId]) -> bool;
 
     /// Returns those of `epochs` whose tombstones the device has yet to list.
     fn filter_unlisted_epochs(

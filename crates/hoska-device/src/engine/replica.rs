@@ -88,10 +88,8 @@ impl Replica for Engine {
         self.transact(|transaction| transaction.record_tombstones(topic, page, listed_epochs))
     }
 
-    fn record_denied_events(&mut self, ids: &[ShortId]) {
-        for &id in ids {
-            self.memory.denied_ids.put(id, ());
-        }
+    fn record_denied_events(&mut self, ids: &[ShortId]) -> bool {
+        ids.iter().filter(|&&id| self.memory.denied_ids.put(id, ()).is_none()).count() > 0
     }
 
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {

@@ -213,7 +213,9 @@ impl Replica for MemoryReplica {
         Ok(())
     }
 
-    fn record_denied_events(&mut self, _ids: &[ShortId]) {}
+    fn record_denied_events(&mut self, _ids: &[ShortId]) -> bool {
+        false
+    }
 
     fn record_expired(&mut self, _topic: Topic, _counts: &[(Epoch, u32)]) -> Result<(), Error> {
         Ok(())

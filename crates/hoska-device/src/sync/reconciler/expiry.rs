@@ -46,6 +46,18 @@ impl Reconciler {
         Ok(())
     }
 
+    /// Passes on what holders lack. It may have expired since the tombstones of its epoch were listed.
+    pub(super) fn record_denials(&mut self, replica: &mut impl Replica) {
+        for (topic, ids) in std::mem::take(&mut self.denied_ids) {
+            if replica.record_denied_events(&ids)
+                && let Some(state) = self.topics.get_mut(&topic)
+            {
+                state.listed_horizon = 0;
+                self.invalidate(topic, &[Class::Message], None);
+            }
+        }
+    }
+
     /// Asks the holder of `task` for the epochs below `horizon` that have not been listed.
     pub(super) fn list_expired(&mut self, task: &Task, horizon: Epoch) {
         if let Some(state) = self.topics.get_mut(&task.topic)

@@ -111,7 +111,7 @@ pub(super) struct Reconciler {
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
     /// For [`Replica::record_denied_events`].
-    denied_ids: Vec<ShortId>,
+    denied_ids: Vec<(Topic, Vec<ShortId>)>,
     thread_tops: Vec<ThreadTop>,
     /// Comparisons and lists of one class each, which need the replica.
     deferred: Vec<(Task, Path, Response)>,
@@ -410,7 +410,7 @@ impl Reconciler {
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
         self.run_backstop(now);
         self.process_deferred(replica, now)?;
-        replica.record_denied_events(&std::mem::take(&mut self.denied_ids));
+        self.record_denials(replica);
         self.continue_threads(replica)?;
         self.needs_advance = false;
         let is_responsive =

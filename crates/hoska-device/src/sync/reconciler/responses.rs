@@ -86,7 +86,7 @@ impl Reconciler {
                 }
                 self.record_thread(&task, fetch, &envelopes);
                 if response.is_complete && response.horizon > 0 {
-                    self.denied_ids.extend(&missing_ids);
+                    self.denied_ids.push((task.topic, missing_ids.clone()));
                 }
                 // A negative answer completes nothing: the next path is asked.
                 let mut missing = fetch.select_ids(missing_ids);
