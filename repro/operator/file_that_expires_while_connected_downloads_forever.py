@@ -1,4 +1,4 @@
-"""A file that expires after the rest of its epoch must be reported as deleted to a connected device.
+"""A connected device must report a file that has expired after the rest of its epoch.
 
 With --control, the reader restarts before it opens the file.
 """

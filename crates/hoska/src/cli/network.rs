@@ -221,7 +221,7 @@ fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
         reports.len()
     );
     if confirmed_count > 0 {
-        message.push_str("; the others adopt it when they connect to one of those");
+        message.push_str("; any that is only unreachable adopts it from one of those");
     }
     Err(Error::new(ErrorCode::Unavailable, message))
 }
