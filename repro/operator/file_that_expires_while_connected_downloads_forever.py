@@ -39,6 +39,9 @@ def check_file(environment: Environment, is_control: bool) -> str | None:
         previous_count = max(count_expired())
         network.run("set-retention", "--days", day_count)
         network.run("publish")
+        if not poll_until(lambda: min(count_expired()) > previous_count, 30):
+            # On a slow machine, the sweep has preceded the directory.
+            clock.advance_hours(1)
         wait_until(lambda: min(count_expired()) > previous_count, "further events have expired", 60)
         time.sleep(3)
         network.wait_until_ready()
