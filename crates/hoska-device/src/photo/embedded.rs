@@ -1,16 +1,22 @@
 //! Recognizes, by signatures alone, files that have or can hide a photo or video with its metadata.
 
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD;
 use memchr::memmem;
 
-/// Exif in JPEG, HEIF and PNG, extended WebP, a position in XMP, a movie header, and JPEG in Base64.
-const METADATA_SIGNATURES: [&[u8]; 10] = [
+/// The GPS directory entry of any TIFF structure, Exif in JPEG, HEIF and PNG, extended WebP, a position
+/// in XMP, a movie header, and JPEG in Base64. Each is too long to occur in 16 MiB by chance.
+const METADATA_SIGNATURES: [&[u8]; 13] = [
+    b"\x25\x88\x04\0\x01\0\0\0",
+    b"\x88\x25\0\x04\0\0\0\x01",
     b"Exif\0\0II*\0",
     b"Exif\0\0MM\0*",
     b"eXIfII*\0",
     b"eXIfMM\0*",
     b"WEBPVP8X",
     b"exif:GPSLatitude",
-    b"moov\0\0\0\x6cmvhd",
+    b"\0\0\0\x6cmvhd",
+    b"\0\0\0\x78mvhd",
     b"base64,/9j/",
     b"\n\n/9j/4",
     b"\n\r\n/9j/4",
@@ -34,22 +40,89 @@ const GENERATED_ENTRIES: [&str; 5] = [
 ];
 const ZIP_ENTRY_SIGNATURE: &[u8] = b"PK\x03\x04";
 const ZIP_DIRECTORY_SIGNATURE: &[u8] = b"PK\x01\x02";
+const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06\0\0\0\0";
+const TAR_BLOCK_SIZE: usize = 512;
 /// The UUID and tag of the H.264 user data in which camcorders record their position.
 const CAMCORDER_DATA_SIGNATURE: &[u8] =
     b"\x17\xee\x8c\x60\xf8\x4d\x11\xd9\x8c\xd6\x08\x00\x20\x0c\x9a\x66MDPM";
 
 /// Returns why a file that is no photo or video may still have the metadata of one.
 pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
-    if METADATA_SIGNATURES.iter().any(|signature| memmem::find(bytes, signature).is_some()) {
+    if has_metadata_signature(bytes) {
         Some("contains a photo or video")
-    } else if ARCHIVE_SIGNATURES.iter().any(|signature| bytes.starts_with(signature))
-        || bytes.starts_with(b"BZh") && bytes.get(4..10) == Some(BZIP2_BLOCK_SIGNATURE)
+    } else if is_opaque_archive(bytes)
         || bytes.starts_with(ZIP_ENTRY_SIGNATURE) && !has_only_plain_entries(bytes)
     {
         Some("has compressed parts that may be photos or videos")
+    } else if has_tar_media(bytes) || has_encoded_media(bytes) {
+        Some("has parts that may be photos or videos")
     } else {
         None
     }
+}
+
+fn has_metadata_signature(bytes: &[u8]) -> bool {
+    METADATA_SIGNATURES.iter().any(|signature| memmem::find(bytes, signature).is_some())
+}
+
+fn is_opaque_archive(bytes: &[u8]) -> bool {
+    ARCHIVE_SIGNATURES.iter().any(|signature| bytes.starts_with(signature))
+        || bytes.starts_with(b"BZh") && bytes.get(4..10) == Some(BZIP2_BLOCK_SIGNATURE)
+}
+
+/// Returns whether `bytes` has, at any offset, a ZIP file with an entry that is not plain.
+fn has_nested_zip_media(bytes: &[u8]) -> bool {
+    memmem::find(bytes, ZIP_END_SIGNATURE).is_some() && !has_only_plain_entries(bytes)
+}
+
+/// The content of a TAR entry starts in the block after its header, which has `ustar` at offset 257.
+fn has_tar_media(bytes: &[u8]) -> bool {
+    let is_header = |block: &[u8]| block.get(257..262) == Some(b"ustar");
+    let is_media = |block| is_opaque_archive(block) || super::detect_format(block).is_some();
+    let blocks = bytes.chunks(TAR_BLOCK_SIZE);
+    let mut pairs = blocks.clone().zip(blocks.skip(1));
+    is_header(bytes)
+        && (pairs.any(|(header, content)| is_header(header) && is_media(content))
+            || has_nested_zip_media(bytes))
+}
+
+/// Reads all Base64 digits of `bytes` as one stream, and then all hexadecimal ones. Trying each
+/// alignment finds an encoded file without knowing where it starts or how its lines are wrapped.
+fn has_encoded_media(bytes: &[u8]) -> bool {
+    let is_media =
+        |decoded: &[u8]| has_metadata_signature(decoded) || has_nested_zip_media(decoded);
+    let mut digits = collect_base64_digits(bytes);
+    if iter_alignments(&digits, 4).flat_map(|it| STANDARD.decode(it)).any(|it| is_media(&it)) {
+        return true;
+    }
+    digits.retain(u8::is_ascii_hexdigit);
+    iter_alignments(&digits, 2).flat_map(hex::decode).any(|it| is_media(&it))
+}
+
+/// Omits the escaped line ends of JSON and XML, and converts the URL-safe alphabet.
+fn collect_base64_digits(mut bytes: &[u8]) -> Vec<u8> {
+    let mut digits = Vec::with_capacity(bytes.len());
+    loop {
+        bytes = match bytes {
+            [] => return digits,
+            [b'\\', b'n' | b'r', rest @ ..] | [b'&', b'#', _, _, b';', rest @ ..] => rest,
+            [byte, rest @ ..] => {
+                match byte {
+                    b'+' | b'-' => digits.push(b'+'),
+                    b'/' | b'_' => digits.push(b'/'),
+                    _ if byte.is_ascii_alphanumeric() => digits.push(*byte),
+                    _ => {}
+                }
+                rest
+            }
+        };
+    }
+}
+
+/// Yields the whole groups of `group_size` digits from each offset below `group_size`.
+fn iter_alignments(digits: &[u8], group_size: usize) -> impl Iterator<Item = &[u8]> {
+    let suffixes = (0..group_size).filter_map(|offset| digits.get(offset..));
+    suffixes.map(move |suffix| &suffix[..suffix.len() - suffix.len() % group_size])
 }
 
 pub(super) fn has_camcorder_data(bytes: &[u8]) -> bool {

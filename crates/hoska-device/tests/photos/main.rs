@@ -8,6 +8,8 @@
 use std::fs;
 use std::path::Path;
 
+use base64::Engine as _;
+use base64::engine::general_purpose::{STANDARD, URL_SAFE};
 use hoska_device::Error;
 use hoska_device::model::NewFile;
 
@@ -100,6 +102,36 @@ fn document_or_archive_that_may_have_a_photo_is_refused() {
     let workbook =
         build_archive(&["_rels/.rels", "xl/", "xl/workbook.xml", "docProps/thumbnail.jpeg"]);
     assert_eq!(strip_metadata(&workbook).unwrap(), workbook);
+}
+
+/// Returns `content` in a TAR file, and in each text encoding, alignment and kind of line end.
+fn build_containers(content: &[u8]) -> Vec<Vec<u8>> {
+    let mut files = vec![[&[b'a'; 257][..], b"ustar", &[0; 250], content].concat()];
+    for text in [STANDARD.encode(content), URL_SAFE.encode(content), hex::encode(content)] {
+        let lines = Vec::from_iter(text.as_bytes().chunks(7));
+        for (prefix, separator) in [(":", ""), ("a:", "\r\n "), ("ab:", "\\n"), ("abc:", "&#13;")] {
+            files.push([prefix.as_bytes(), &lines.join(separator.as_bytes())].concat());
+        }
+    }
+    files
+}
+
+#[test]
+fn encoded_or_archived_media_is_refused() {
+    let fixtures = FIXTURE_NAMES.map(|name| (name, read_fixture(name)));
+    let build_zip_file = |name| [&build_archive(&[name])[..], b"PK\x05\x06", &[0; 18]].concat();
+    for (name, content) in fixtures.into_iter().chain([("zip", build_zip_file("a.jpg"))]) {
+        for (index, file) in build_containers(&content).iter().enumerate() {
+            assert!(strip_metadata(file).is_err(), "{name} in container {index}");
+        }
+    }
+    let mut random_bytes = vec![0; 1 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut random_bytes);
+    for content in [b"name,liters\nAmina,20".to_vec(), build_zip_file("a.csv"), random_bytes] {
+        for file in build_containers(&content) {
+            assert!(strip_metadata(&file).unwrap() == file);
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# An encoded photo keeps its position
+
+Row K18, rank 1. Status: fixed for seven of the eight files.
+
+An independent tester (a model) of the clients sent photos and a video in emails, JSON, a vCard, flat ODT, RTF, TAR and KMZ. All arrived with their position.
+
+**Cause.** Only a JPEG in Base64 had a signature, and only after three prefixes. TIFF had none.
+
+**Fix.** The Base64 digits of a whole file are decoded at each alignment, and so are its hexadecimal digits. The results are searched like the file itself, so no container
+is parsed. The GPS directory entry is a signature, and each entry of a TAR file is tested like a whole file.
+
+**Left.** A data URL in a compressed KML entry. Finding it needs a ZIP reader and a decompressor, and refusing every KMZ file would refuse ordinary maps.
+The expected failure `repro/clients/compressed_text_keeps_a_photo_position` shows it.
+
+**Cost.** Six decoding passes over each attachment that is no photo or video.
+
+**Tests.** `encoded_or_archived_media_is_refused`; `repro/clients/encoded_photo_keeps_its_position`.
