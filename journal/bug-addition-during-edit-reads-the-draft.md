@@ -12,7 +12,7 @@ adds them, is in the composition's `excluded_user_ids`, and a send excludes them
 goes ahead of a queued addition, and is refused after a sealed one until the user removes the restriction.
 
 **Rejected and left.** Extending the list where an addition is queued would miss other admins' additions. Emptying the
-composer ends the edit. A `PUT` without `expected_version` replaces the list, as it does every field.
+composer ends the edit.
 
 **Cost.** One table. An addition changes the version of a composition that has an edited draft.
 

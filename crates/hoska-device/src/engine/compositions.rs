@@ -36,6 +36,9 @@ impl Engine {
 
     /// Like [`Self::set_composition`], but it fails with [`Error::CompositionChanged`] unless the
     /// stored composition has `expected_version`, or has `fields` already.
+    ///
+    /// Without `expected_version`, a user who was added during an edit stays excluded until `fields`
+    /// has listed that user once, because the caller may not have seen the addition.
     pub fn update_composition(
         &mut self,
         group_id: GroupId,
@@ -47,10 +50,14 @@ impl Engine {
             if stored.fields != *fields {
                 check_version(&stored, expected_version)?;
             }
+            let mut unseen_users = transaction.list_users_added_during_edit(group_id)?;
+            unseen_users.retain(|user| {
+                expected_version.is_none() && !fields.excluded_user_ids.contains(user)
+            });
             transaction.store_composition_fields(group_id, fields)?;
             transaction.end_edit_if_empty(group_id)?;
             if transaction.find_known_users(group_id)?.is_some() {
-                transaction.store_known_users(group_id)?;
+                transaction.store_known_users(group_id, &unseen_users)?;
             }
             transaction.get_composition(group_id)
         })
@@ -138,7 +145,7 @@ impl Engine {
             transaction.cancel_draft(operation_id, &draft)?;
             transaction.store_composition_fields(topic, &fields)?;
             if is_same_conversation {
-                transaction.store_known_users(topic)?;
+                transaction.store_known_users(topic, &[])?;
             }
             draft.file.map(|file| transaction.add_composition_file(topic, file)).transpose()?;
             transaction.get_composition(topic)
@@ -296,8 +303,10 @@ impl Transaction<'_> {
         check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
         let destination = group_id.unwrap_or(topic);
+        let candidates =
+            self.list_repetition_candidates(destination, idempotency_key.iter().len())?;
         let destination = self
-            .find_group_of_repeated_send(destination, idempotency_key.as_deref())?
+            .find_group_of_repeated_send(destination, &candidates, idempotency_key.as_deref())?
             .unwrap_or(destination);
         let has_first_message_without_file = location.is_some() || file_ids.is_empty();
         let parts = has_first_message_without_file.then_some(None).into_iter();
@@ -316,7 +325,8 @@ impl Transaction<'_> {
             }
             _ => {}
         }
-        check_version(&self.get_composition(topic)?, expected_version.as_deref())?;
+        let stored = self.get_composition(topic)?;
+        check_version(&stored, expected_version.as_deref())?;
         excluded_user_ids.extend(self.list_users_added_during_edit(topic)?);
         self.check_not_added(destination, &excluded_user_ids)?;
         let mut sends = Vec::new();
@@ -332,7 +342,12 @@ impl Transaction<'_> {
             };
             sends.push((message, file));
         }
-        self.store_composition_fields(topic, &CompositionFields::default())?;
+        let mut remaining_fields = CompositionFields::default();
+        // A file that stays may be that of an edited draft.
+        if stored.files.len() > file_ids.len() {
+            remaining_fields.excluded_user_ids = stored.fields.excluded_user_ids;
+        }
+        self.store_composition_fields(topic, &remaining_fields)?;
         self.end_edit_if_empty(topic)?;
         let last_position = self.get_last_operation_position()?;
         let precedes_leave = excluded_user_ids.contains(&self.get_user_id()?);
@@ -353,8 +368,10 @@ impl Transaction<'_> {
     }
 
     /// Records the readers that the stored `excluded_user_ids` of an edited draft accounts for.
-    fn store_known_users(&mut self, topic: Topic) -> Result<(), Error> {
-        let users = codec::encode(&self.list_readers(topic)?);
+    fn store_known_users(&mut self, topic: Topic, unseen_users: &[UserId]) -> Result<(), Error> {
+        let mut readers = self.list_readers(topic)?;
+        readers.retain(|user| !unseen_users.contains(user));
+        let users = codec::encode(&readers);
         self.gate.execute("REPLACE INTO edited_drafts VALUES (?, ?)", (topic.0, users))?;
         Ok(())
     }

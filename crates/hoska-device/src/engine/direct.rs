@@ -8,6 +8,9 @@ use super::{Admission, Engine};
 use crate::Error;
 use crate::model::{GroupId, NewGroup, Role};
 
+/// The estimated cost of loading a group. It selects the cheaper of two equivalent searches.
+const KEY_LOOKUPS_PER_GROUP_LOAD: usize = 100;
+
 impl Engine {
     /// Returns the existing direct conversation that `group` would duplicate, after adding to it any
     /// devices that only the new contact has. `admission` is that of [`Self::prepare_group`].
@@ -55,17 +58,36 @@ impl Transaction<'_> {
             .then_some("the other user has left this direct conversation; start a new one"))
     }
 
+    /// Lists the groups that [`Self::find_group_of_repeated_send`] searches for each of `key_count` keys.
+    pub fn list_repetition_candidates(
+        &mut self,
+        topic: Topic,
+        key_count: usize,
+    ) -> Result<Vec<Topic>, Error> {
+        let mut candidates = Vec::new();
+        if key_count == 0 {
+            return Ok(candidates);
+        }
+        let query = "SELECT other.topic FROM groups AS own CROSS JOIN groups AS other
+                     WHERE own.topic = ?1 AND own.is_direct AND other.is_direct AND other.topic != ?1";
+        for other in self.gate.query_all(query, [topic.0], |row| row.get(0).map(Topic))? {
+            if key_count < KEY_LOOKUPS_PER_GROUP_LOAD || self.is_same_conversation(other, topic)? {
+                candidates.push(other);
+            }
+        }
+        Ok(candidates)
+    }
+
     /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
     /// The group that clients select for a conversation changes when a second one arrives.
     pub fn find_group_of_repeated_send(
         &mut self,
         topic: Topic,
+        candidates: &[Topic],
         idempotency_key: Option<&str>,
     ) -> Result<Option<Topic>, Error> {
         let Some(key) = idempotency_key else { return Ok(None) };
-        let query = "SELECT other.topic FROM groups AS own CROSS JOIN groups AS other
-                     WHERE own.topic = ?1 AND own.is_direct AND other.is_direct AND other.topic != ?1";
-        for other in self.gate.query_all(query, [topic.0], |row| row.get(0).map(Topic))? {
+        for &other in candidates {
             if self.find_keyed_operation(other, key)?.is_some()
                 && self.find_keyed_operation(topic, key)?.is_none()
                 && self.is_same_conversation(other, topic)?

@@ -231,10 +231,28 @@ fn edited_draft_needs_consent_for_a_user_who_joined_during_the_edit() {
     bob.pull(&mut alice);
     let error = send_stored_composition(&mut alice, group, "key").unwrap_err();
     assert!(error.to_string().contains("bob was added"), "{error}");
-    alice.set_composition(group, &fields).unwrap();
+    // `fields` is from before the addition, so only a version shows that the caller has seen it.
+    let stored = alice.set_composition(group, &fields).unwrap();
+    send_stored_composition(&mut alice, group, "key").unwrap_err();
+    alice.update_composition(group, &fields, Some(&stored.version)).unwrap();
     send_stored_composition(&mut alice, group, "key").unwrap();
     bob.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["edited"]);
+}
+
+#[test]
+fn edited_file_keeps_its_exclusions_when_the_caption_is_sent_first() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let edited = alice.send_file(group, build_message("caption"), build_file("a")).unwrap();
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    let fields = alice.edit_operation(edited, None).unwrap().fields;
+    alice.send_composition(group, CompositionSend { fields, ..Default::default() }).unwrap();
+    send_stored_composition(&mut alice, group, "key").unwrap();
+    assert!(!alice.get_group_summary(group).unwrap().has_composition);
+    alice.queue_draft(group, build_message("for bob"));
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["for bob"]);
 }
 
 #[test]

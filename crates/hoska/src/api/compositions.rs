@@ -47,6 +47,15 @@ struct VersionCondition {
     expected_version: Option<String>,
 }
 
+/// The options of a file's removal.
+#[derive(Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct FileRemovalOptions {
+    /// Keeps `excluded_user_ids` even if the composition has nothing else.
+    #[serde(default)]
+    keep_exclusions: bool,
+}
+
 /// A request body whose `excluded_user_ids` may be absent. Only an explicit list replaces the stored
 /// one, or a client that does not know the field would send an edited draft to later joiners.
 #[derive(Deserialize)]
@@ -157,14 +166,25 @@ async fn read_composition_file(
 #[utoipa::path(
     delete,
     path = "/v1/groups/{group_id}/composition/files/{file_id}",
-    params(("group_id" = GroupId, Path), ("file_id" = String, Path)),
+    params(("group_id" = GroupId, Path), ("file_id" = String, Path), FileRemovalOptions),
     responses((status = NO_CONTENT))
 )]
 async fn remove_composition_file(
     State(device): State<Device>,
     Path((group_id, file_id)): Path<(GroupId, String)>,
+    Query(FileRemovalOptions { keep_exclusions }): Query<FileRemovalOptions>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.remove_composition_file(group_id, &file_id)).await?;
+    let removal = device.call(move |engine| {
+        engine.remove_composition_file(group_id, &file_id)?;
+        let Composition { mut fields, files, .. } = engine.get_composition(group_id)?;
+        let has_exclusions = !std::mem::take(&mut fields.excluded_user_ids).is_empty();
+        let is_empty = files.is_empty() && fields == CompositionFields::default();
+        if has_exclusions && is_empty && !keep_exclusions {
+            engine.set_composition(group_id, &fields)?;
+        }
+        Ok(())
+    });
+    removal.await?;
     Ok(NoContent)
 }
 

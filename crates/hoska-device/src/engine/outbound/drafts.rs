@@ -156,6 +156,9 @@ impl Transaction<'_> {
         let can_seal = self.is_ready_to_seal(topic)?
             && is_first
             && (is_urgent || refusal.is_some() || !self.sync_if_rotation_is_expected(topic)?);
+        let key_count =
+            sends.iter().filter(|(message, _)| message.idempotency_key.is_some()).count();
+        let candidates = self.list_repetition_candidates(topic, key_count)?;
         let mut sealer = Sealer::new(topic);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
         // The content is hashed too, because recipients hide one of two drafts with the same ID, and
@@ -165,7 +168,8 @@ impl Transaction<'_> {
         let mut operation_ids = Vec::new();
         for (index, (message, file)) in (0..).zip(sends) {
             let key = message.idempotency_key.as_deref();
-            let key_topic = self.find_group_of_repeated_send(topic, key)?.unwrap_or(topic);
+            let key_topic =
+                self.find_group_of_repeated_send(topic, &candidates, key)?.unwrap_or(topic);
             let keyed_id = key.map(|key| self.derive_operation_id(key_topic, key)).transpose()?;
             let id =
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));

@@ -317,7 +317,8 @@ export class Api {
    * @param {string} fileId
    */
   async deleteCompositionFile(groupId, fileId) {
-    await this.#request("DELETE", `groups/${groupId}/composition/files/${fileId}`);
+    const path = `groups/${groupId}/composition/files/${fileId}`;
+    await this.#request("DELETE", `${path}?keep_exclusions=true`);
   }
 
   /**
