@@ -47,7 +47,13 @@ async def answer_entry(device: hoska.Device, entry: hoska.FeedEntry) -> bool:
         idempotency_key=f"answer {message.event_id}",
     )
     try:
-        await device.send_message(entry.group_id, answer)
+        operation = await device.get_operation(await device.send_message(entry.group_id, answer))
+        if operation.state != hoska.OperationState.FAILED:
+            return operation.state != hoska.OperationState.QUEUED
+        # A restored or copied store fails its queued answers. Discarding one frees its key.
+        if (await device.get_group(entry.group_id)).summary.restored_count > 0:
+            await device.discard_operation(operation.operation_id)
+            return False
     except hoska.HoskaError.StorageFull:  # type: ignore[attr-defined]
         return False
     except hoska.HoskaError.NotPermitted:  # type: ignore[attr-defined]

@@ -3,7 +3,7 @@
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{EventId, GroupDetails, GroupId, GroupSummary, Member, Message};
+use hoska_device::model::{EventId, GroupDetails, GroupId, GroupSummary, Member, Message, UserId};
 
 use super::output::{Output, abbreviate_id};
 
@@ -46,6 +46,18 @@ pub fn list_conversation_groups(client: &Client, group_id: GroupId) -> Result<Ve
         group_ids.extend(list_other_groups(client, &group)?.iter().map(|(it, _)| it.group_id));
     }
     Ok(group_ids)
+}
+
+/// Returns the other user of `group_id` if it is a direct group, even if this device is no member.
+pub fn find_direct_peer(client: &Client, group_id: GroupId) -> Result<Option<UserId>, Error> {
+    let own_id = client.get_identity()?.user_id;
+    let group = match client.get_group(group_id) {
+        Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
+        result => result?,
+    };
+    let dropped_ids = group.dropped_users.iter().map(|user| user.user_id);
+    let mut user_ids = group.members.iter().map(|member| member.user_id).chain(dropped_ids);
+    Ok(user_ids.find(|&user_id| group.summary.direct && Some(user_id) != own_id))
 }
 
 /// Returns the one of `group_ids` that has the message `event_id`, or else the first.

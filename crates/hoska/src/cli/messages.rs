@@ -16,7 +16,7 @@ use hoska_device::model::*;
 
 use super::alerts::{note_alerts, watch_alerts};
 use super::connection::DataDirectory;
-use super::direct::{list_conversation_groups, select_group};
+use super::direct::{find_direct_peer, select_group};
 use super::files::send_file;
 use super::groups::GroupArgument;
 use super::input::read_bounded;
@@ -106,6 +106,7 @@ impl FollowCommand {
         let connection = self.data_directory.connect()?;
         connection.require_running_device("hoska follow")?;
         let filter = self.group.map(|query| find_group(&connection, &query)).transpose()?;
+        let mut peer_id = filter.map(|id| find_direct_peer(&connection, id)).transpose()?.flatten();
         let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
         note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
@@ -114,19 +115,23 @@ impl FollowCommand {
         // A held event makes no feed entry, so the alerts are polled. The thread ends with the process.
         thread::spawn(move || watch_alerts(&client, output));
         // A second group of a direct conversation can arrive at any time.
-        let mut followed_groups = BTreeMap::new();
+        let mut peer_ids = BTreeMap::new();
         for item in items {
             let FeedItem { entry, message } = item?;
             let Some(group_id) = entry.group_id else { continue };
-            if let Some(filter) = filter
-                && message.is_some()
-            {
-                let is_followed = match followed_groups.entry(group_id) {
+            // The group that an ID selects can arrive after the start.
+            if filter == Some(group_id) && peer_id.is_none() && entry.membership.is_some() {
+                peer_id = find_direct_peer(&connection, group_id)?;
+            }
+            if filter.is_some_and(|filter| filter != group_id) && message.is_some() {
+                if peer_id.is_none() {
+                    continue;
+                }
+                let group_peer_id = match peer_ids.entry(group_id) {
                     Entry::Occupied(entry) => *entry.get(),
-                    Entry::Vacant(entry) => *entry
-                        .insert(list_conversation_groups(&connection, filter)?.contains(&group_id)),
+                    Entry::Vacant(entry) => *entry.insert(find_direct_peer(&connection, group_id)?),
                 };
-                if !is_followed {
+                if group_peer_id != peer_id {
                     continue;
                 }
             }
@@ -134,6 +139,7 @@ impl FollowCommand {
                 printer.print(group_id, &[message])?;
             } else if entry.membership.is_some() {
                 printer.invalidate_names(group_id);
+                peer_ids.remove(&group_id);
             }
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))

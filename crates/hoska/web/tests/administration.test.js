@@ -171,3 +171,25 @@ testEachScreen("a rename without a relay waits visibly", async (fixture) => {
   await amina.exportLines();
   await page.getByRole("main").getByText("Depot").waitFor();
 });
+
+testEachScreen("a former admin discards its failed rename", async (fixture) => {
+  const [amina, bao] = [await fixture.startDevice("Amina"), await fixture.startDevice("Bao")];
+  const groupId = await amina.createGroup("Water", [bao]);
+  const rolePath = `groups/${groupId}/members/${(await bao.getIdentity()).user_id}/role`;
+  await bao.restart({ isOffline: true });
+  await amina.call("PUT", rolePath, { role: "admin" });
+  await bao.importFrom(amina);
+  await bao.call("PUT", `groups/${groupId}/name`, { name: "Food" });
+  await amina.call("PUT", rolePath, { role: "member" });
+  await bao.importFrom(amina);
+  await bao.restart({ isOffline: false });
+
+  const page = await fixture.openPage(bao);
+  await openConversation(page, "Water");
+  await clickButton(page, "Members");
+  const failure = page.getByText("The group did not get this name");
+  await failure.waitFor();
+  await clickButton(page, "Discard");
+  await failure.waitFor({ state: "hidden" });
+  assert.equal((await bao.call("GET", `groups/${groupId}`)).queued_rename, null);
+});

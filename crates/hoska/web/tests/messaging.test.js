@@ -161,6 +161,26 @@ test("urgent messages, locations, photos and files", async (context) => {
   });
 });
 
+test("a message avoids the direct group with a queued leave", async (context) => {
+  const fixture = await Fixture.start(context);
+  const amina = await fixture.startDevice("Amina", { isOffline: true });
+  const bao = await fixture.startDevice("Bao", { isOffline: true });
+  const [lowerId, higherId] = [
+    await amina.createGroup("Direct", [bao], true),
+    await bao.createGroup("Direct", [amina], true),
+  ].sort();
+  await amina.importFrom(bao);
+  await amina.sendTexts(lowerId, ["Goodbye"]);
+  await amina.removeMember(lowerId, amina);
+
+  const page = await fixture.openPage(amina);
+  await openConversation(page, "Bao");
+  await sendText(page, "Hello");
+  await findRow(page, "Hello").getByText("Queued").waitFor();
+  await bao.importFrom(amina);
+  assert.equal((await bao.listMessages(higherId)).at(0)?.text, "Hello");
+});
+
 test("two direct conversations of one pair are one", async (context) => {
   const fixture = await Fixture.start(context);
   const amina = await fixture.startDevice("Amina", { isOffline: true });

@@ -76,7 +76,9 @@ export class PendingMembers {
     const { dropped_users, queued_changes, queued_rename } = await this.#store.api.getGroup(
       this.#groupId,
     );
-    const canDecide = conversation.groups[0].dropped_count > 0;
+    const canDecide = conversation.groups.some(
+      (group) => group.group_id === this.#groupId && group.dropped_count > 0,
+    );
     this.#droppedUsers = dropped_users;
     this.#droppedRows.update(
       dropped_users.map((user) => ({ ...user, key: user.user_id, canDecide })),
@@ -95,10 +97,17 @@ export class PendingMembers {
     const detail = error
       ? `The group did not get this name. ${formatError(error)}`
       : "Will be the group's name after the next sync or export";
+    const discard = async () => {
+      const group = await this.#store.api.getGroup(this.#groupId);
+      // The current name only cancels a rename, which needs no admin.
+      if (group.queued_rename?.error) await this.#store.api.renameGroup(this.#groupId, group.name);
+      await this.#store.reload();
+    };
     return createElement(
       "li",
       { className: "list-row" },
       createLines(createText("", name), detail),
+      !!error && createButton("Discard", discard, { className: "link-button is-destructive" }),
     );
   }
 

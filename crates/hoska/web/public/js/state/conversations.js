@@ -37,16 +37,17 @@ import { isNewer } from "./history.js";
 /**
  * @param {Group[]} groups
  * @param {string | null} ownUserId
+ * @param {Set<string>} leavingIds The groups with a queued leave, which refuse new messages.
  * @returns {Conversation[]} The most recently active first.
  */
-export function buildConversations(groups, ownUserId) {
+export function buildConversations(groups, ownUserId, leavingIds = new Set()) {
   /** @param {Group} group */
   const findPeer = ({ direct, members }) =>
     (direct && members.find((member) => member.user_id !== ownUserId)) || null;
 
   /** @type {Map<string, Group[]>} */
   const merged = new Map();
-  for (const group of groups.toSorted(compareSendPriority)) {
+  for (const group of groups.toSorted((a, b) => compareSendPriority(a, b, leavingIds))) {
     const peer = findPeer(group);
     const key = peer ? `user ${peer.user_id}` : `group ${group.group_id}`;
     merged.set(key, [...(merged.get(key) ?? []), group]);
@@ -81,8 +82,10 @@ export function buildConversations(groups, ownUserId) {
  * Both users of a pair choose the same group, so that the others fall silent.
  * @param {Group} first
  * @param {Group} second
+ * @param {Set<string>} leavingIds
  */
-function compareSendPriority(first, second) {
+function compareSendPriority(first, second, leavingIds) {
   const byMembership = Number(second.is_member) - Number(first.is_member);
-  return byMembership || (first.group_id < second.group_id ? -1 : 1);
+  const byLeave = Number(leavingIds.has(first.group_id)) - Number(leavingIds.has(second.group_id));
+  return byMembership || byLeave || (first.group_id < second.group_id ? -1 : 1);
 }

@@ -190,10 +190,28 @@ export class Store {
     const groups = await mapConcurrently(summaries, MAX_CONCURRENT_READS, (summary) =>
       this.#readGroup(summary, staleGroupIds.has(summary.group_id)),
     );
+    const leavingIds = await this.#listLeavingGroups(buildConversations(groups, identity.user_id));
     this.identity = identity;
     this.urgent = urgent;
     this.#groups = new Map(groups.map((group) => [group.group_id, group]));
-    this.conversations = buildConversations(groups, identity.user_id);
+    this.conversations = buildConversations(groups, identity.user_id, leavingIds);
+  }
+
+  /**
+   * Lists the groups with a queued leave whose conversation has another group to send to. A queued
+   * leave makes no feed entry, so the result is not cached.
+   * @param {Conversation[]} conversations
+   */
+  async #listLeavingGroups(conversations) {
+    const candidates = conversations
+      .map(({ groups }) => groups.filter((group) => group.is_member))
+      .flatMap((groups) => (groups.length > 1 ? groups : []));
+    const ids = await mapConcurrently(candidates, MAX_CONCURRENT_READS, async ({ group_id }) => {
+      this.#restartStallTimer();
+      const { queued_changes } = await this.api.getGroup(group_id);
+      return queued_changes.some(({ role, error }) => !role && !error) ? [group_id] : [];
+    });
+    return new Set(ids.flat());
   }
 
   /**

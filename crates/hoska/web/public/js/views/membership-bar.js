@@ -48,10 +48,11 @@ export class MembershipBar {
   update() {
     const keys = /** @type {AlertRow["key"][]} */ (Object.keys(ALERTS));
     const rows = keys.flatMap((key) => {
-      const [first, ...others] = this.#store.conversations.filter(
-        ({ groups: [group] }) => !group.is_closed && ALERTS[key].isRaised(group),
-      );
-      return first ? { key, groupId: first.id, name: first.title, otherCount: others.length } : [];
+      const [first, ...others] = this.#store.conversations.flatMap(({ groups, title }) => {
+        const group = groups.find((it) => !it.is_closed && ALERTS[key].isRaised(it));
+        return group ? { groupId: group.group_id, name: title } : [];
+      });
+      return first ? { key, ...first, otherCount: others.length } : [];
     });
     this.#rows.update(rows);
   }

@@ -1,0 +1,12 @@
+# Clients ignore the second group of a direct conversation
+
+No row, rank 2. Status: fixed. Independent testers (models) of the clients found the first and, by reading, the last. A search for the same mistake found the others.
+
+| How it showed | Cause | Test |
+|---|---|---|
+| A restored draft raised no alert. | The bar tested only a conversation's first group, for all four alerts. | `repro/web/restored_draft_in_second_direct_group_has_no_alert` |
+| Review would have offered no Readmit. | It read the first group's `dropped_count`. | None |
+| The page sent to a group with a queued leave, which refused. | It chose the lowest ID. | "a message avoids the direct group with a queued leave" |
+| `follow` skipped a group for good. | It cached that the device was no member. It now compares the other user. | `repro/clients/follow_skips_a_direct_group_after_a_leave` |
+
+**Cost.** Each refresh of the page reads the groups of the conversations that have several.
