@@ -134,6 +134,25 @@ fn link_waits_for_a_current_round() {
     check_change_is_hidden(|bob, _, _| drop(bob.link_sibling("laptop")));
 }
 
+/// An expected failure: K13 of the README's known issues. A removal never waits.
+#[test]
+#[should_panic(expected = "the removed member has read the change")]
+fn removal_is_hidden_from_a_concurrently_removed_member() {
+    check_change_is_hidden(|bob, group, member| bob.remove_member(group, member, None).unwrap());
+}
+
+#[test]
+fn first_outbox_entry_restarts_the_redial() {
+    let mut alice = Peer::create_user("Alice");
+    let groups = [(); 2].map(|()| alice.create_group_with(&mut []));
+    alice.set_redialed_groups(Some(groups.into()));
+    alice.queue_draft(groups[0], build_message("first"));
+    alice.request_rename(groups[1], "Depot").unwrap();
+    assert_eq!(alice.take_groups_to_redial(), groups.into());
+    alice.queue_draft(groups[0], build_message("second"));
+    assert!(alice.take_groups_to_redial().is_empty());
+}
+
 /// Bob has caught up, has no current round, and lacks a removal, as after a short suspension.
 fn check_change_is_hidden(make_change: impl FnOnce(&mut Peer, GroupId, UserId)) {
     let [mut alice, mut bob, mut carol, mut mallory] =

@@ -121,6 +121,7 @@ impl Transaction<'_> {
         change: &QueuedChange,
     ) -> Result<(), Error> {
         self.memory.groups_with_work.insert(topic);
+        self.prepare_outbox_entry(topic)?;
         self.insert_change(topic, change, None)?;
         self.update_invitee_inboxes(topic)
     }
