@@ -1,6 +1,6 @@
 # Roster labels, reloads and many tabs
 
-Row K47, a wrong answer and a hang. Status: fixed.
+Row K47, a wrong answer and a hang. Status: partly fixed.
 
 Found in [the client trial](client-trial.md).
 
