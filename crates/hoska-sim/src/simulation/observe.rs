@@ -60,6 +60,10 @@ impl Simulation {
         device: usize,
         result: Result<Committed<T>, Error>,
     ) -> Result<Option<T>, Violation> {
+        if self.world.devices[device].pending_crash.is_some() && result.is_ok() {
+            // A read commits due upkeep, which the crash can hit. The next read reports other errors.
+            _ = self.engine(device).get_status();
+        }
         let node = &self.world.devices[device];
         if let Some(kind) = node.pending_crash.filter(|_| node.disk.has_halted()) {
             self.summary.count("device crashes during a commit", 1);
