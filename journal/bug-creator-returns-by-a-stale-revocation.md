@@ -1,6 +1,6 @@
 # A removed creator returns by a stale revocation
 
-Row K3, rank 2. Status: narrowed; open until the creator's device has synced, and for modified clients.
+Row K3, rank 2. Status: narrowed; open until the creator's device has synced, for a remover whom it did not know as an admin, and for modified clients.
 
 **Found by** the simulator.
 
@@ -17,6 +17,8 @@ No stored event is judged differently. Every ratification must accept the step-d
 **What remains.** Members seal for the creator between the upload of its revocation and that leave: for seconds, or until it connects if a courier uploads. Letting members wait meanwhile was rejected,
 because nobody can remove a creator who never returns, and the group would be blocked for good. A disowned leave without a removal is not repeated: that is the documented undo.
 
-**Cost.** A thief whose handover and removal are saved before the owner's sync keeps the group, as it does against a connected owner.
+**A regression.** An independent tester (a model) of this fix let a thief add an accomplice, step down and have the creator removed, all after a courier had saved the revocation. The owner's device then left
+(`membership/revoked_device_makes_the_creator_leave`). It now leaves only if it knew the remover as an admin when it revoked. The simulator's scenario has the same events as that theft, so
+`open-violations/creator-returns-by-an-exported-revocation` stays an expected failure.
 
 **Tests.** `removed_creator_does_not_stay_by_an_exported_revocation` and `creator_stays_although_its_revoked_device_backdates_a_handover` in `mishaps/conflicts.rs`, which also has the expected failure.

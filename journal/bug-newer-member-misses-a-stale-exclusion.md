@@ -36,7 +36,7 @@ An announced revocation has its log, which is public anyway, and blocks nothing.
 | Naming the target, and omitting its wraps | Holders recompute a key's wraps from its view, and the target would be entitled to that key after a readmission. |
 | Blocking for a promotion alone | It excludes nobody. |
 
-**Cost.** Such a device waits until an earlier member connects or exports, and so do two joiners who could reach each other. If no holder of the key returns, only removing the signer or a successor group ends the wait (seed 3062000393). Each removal, leave, promotion and carried revocation has one more notice, which
+**Cost.** Such a device waits until an earlier member connects or exports, and so do two joiners who could reach each other. If no holder of the key returns, only removing the signer or a successor group ends the wait (`open-violations/announced-key-has-no-holder-3062000393`). Each removal, leave, promotion and carried revocation has one more notice, which
 every member downloads. Former members see which device has made it. A member can block the others with a false one until it is removed, as with the notices of K36. Earlier releases announce nothing.
 
 **Tests.** `mishaps/announcements.rs`. It replaces `joiners_of_a_stale_grant_exchange_messages_…`, which required a message that the removed user could read.

@@ -22,5 +22,5 @@ stale branch, or give a revived one only the key of its revocation, while no hon
 with an error, and `remove-everywhere` is queued until the admission. A last admin whose members are all gone therefore stays pending, and must start a new group. An admitting key also looks the same from an honest member and from a removed one with
 an old store, because the removal is behind keys that the device lacks.
 
-**Tests.** `removed_member_with_an_old_store_cannot_admit_a_recovered_device`, which passes since [removals are announced](bug-newer-member-misses-a-stale-exclusion.md); `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.
+**Tests.** `removed_member_with_an_old_store_cannot_admit_a_recovered_device`, which is expected to fail; `recovered_device_seals_nothing_for_…`, which passes since [removals are announced](bug-newer-member-misses-a-stale-exclusion.md); `mishaps/revived_devices.rs`; `revived_device_returns_…` in `mishaps/open_grant_bugs.rs`, which is expected to fail; the scripts `membership/reset_on_revoked_device_*`.
 The simulator found the wait for a member that never returns with seed 53001029, which is `open-violations/revived-device-waits-for-a-destroyed-member`.

@@ -14,6 +14,7 @@ its clock. Withholding the interval would lose the messages of the honest joiner
 **After a self-demotion** there is a third outcome. The exporter [announces](bug-newer-member-misses-a-stale-exclusion.md#announcements) its grant as unchecked, and no admin ratifies it. The joiner is dropped and told, and an admin
 chooses between a readmission and an addition without the interval. A plain addition used to restore it too, because the demoted granter's own key counted as a live device's acceptance.
 
-I applied the same rule to leaves, and `leave_from_a_stale_sibling_loses_nothing` failed: a stale leave then drops everyone whom its user had added by file. That case stays open. The cost for a stale self-demotion is the same drop.
+I applied the same rule to leaves, and `leave_from_a_stale_sibling_loses_nothing` failed: a stale leave then drops everyone whom its user had added by file. That case stays open. An independent tester (a model) of the fix showed
+the same drop after a stale self-demotion (`membership/self_demotion_drops_a_saved_member`). An admin now rejects only a grant that it gets with or after the demotion, and without a confirmation.
 
 **Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the expected failure for a leave.

@@ -21,10 +21,15 @@ impl Evaluation<'_> {
         let (resignations, removals): (Vec<_>, Vec<_>) =
             removals.partition(|removal| ledger.changes[removal.change].author.user == user);
         removals.iter().filter(|removal| !removal.is_demotion).any(|removal| {
+            // An admin whom the revoking device has not known can be the accomplice of a thief.
+            let authority = ledger.changes[removal.change].authority;
+            let knows_remover =
+                |disowner| authority.is_some_and(|it| ledger.precedes(it, disowner));
             self.iter_grants(user).all(|grant| !ledger.precedes(removal.change, grant.change))
                 && !self.is_void(removal.change)
                 && resignations.iter().any(|resignation| {
                     ledger.precedes(resignation.change, removal.change)
+                        && ledger.iter_disowners(resignation.change, past).all(knows_remover)
                         && self.is_resignation_accepted(resignation.change)
                 })
         })

@@ -36,8 +36,7 @@ pub struct DroppedUser {
 pub struct Absence {
     /// The member.
     pub user: UserId,
-    /// Whether its grant has omitted them only because it did not know of the drop, or of the decision
-    /// that has rejected the removal since.
+    /// Whether its grant has omitted them only for want of a decision, which has rejected the removal since.
     pub is_due: bool,
     /// The changes that have dropped it.
     pub(crate) since: Vec<EventId>,
@@ -158,7 +157,7 @@ impl Evaluation<'_> {
     }
 
     /// An admin who does not know that a grant is void can promote its user or update its devices. That
-    /// accepts the user, and has no restoration.
+    /// has no restoration. It is never due, because the void grant can be younger than the missed messages.
     fn find_absence_after_void_grant(&mut self, user: UserId) -> Option<Absence> {
         let (ledger, live_grants) = (self.ledger, self.list_live_grants(user));
         let mut since = BTreeSet::new();
@@ -177,7 +176,7 @@ impl Evaluation<'_> {
             }
         }
         since.first()?;
-        Some(Absence { user, is_due: true, since: since.into_iter().collect() })
+        Some(Absence { user, is_due: false, since: since.into_iter().collect() })
     }
 
     fn find_absence_after_removal(&mut self, user: UserId) -> Option<Absence> {

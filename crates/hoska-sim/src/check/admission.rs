@@ -94,16 +94,6 @@ pub fn check_queued_grants(simulation: &mut Simulation, device: usize) -> Result
     Ok(())
 }
 
-/// Returns whether `device` cannot open a removal or leave in `topic`, and shows that it waits.
-pub fn awaits_announced_key(
-    simulation: &mut Simulation,
-    device: usize,
-    topic: Id,
-) -> Result<bool, Violation> {
-    Ok(simulation.records[device].lacks_announced_key(&simulation.history, topic)
-        && !simulation.engine(device).get_group(Topic(topic.0))?.blocked_by.is_empty())
-}
-
 /// Checks that the connected `device` has no queued grant, unless it shows that it may not seal.
 pub fn check_grants_are_sealed(
     simulation: &mut Simulation,
@@ -114,8 +104,7 @@ pub fn check_grants_are_sealed(
         let topic = Topic(simulation.groups[group].0);
         let membership = simulation.engine(device).get_group_summary(topic)?.membership;
         ensure!(
-            matches!(membership, Membership::Dropped | Membership::DevicePending)
-                || awaits_announced_key(simulation, device, Id(topic.0))?,
+            matches!(membership, Membership::Dropped | Membership::DevicePending),
             Refusal,
             "the grant of {user:?} is still queued on device {device}"
         );

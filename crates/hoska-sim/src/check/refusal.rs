@@ -4,7 +4,7 @@ use hoska_device::model::{Membership, Operation, OperationState};
 use hoska_device::{Error, ErrorCategory};
 use hoska_wire::Topic;
 
-use super::admission::{awaits_announced_key, check_grants_are_sealed};
+use super::admission::check_grants_are_sealed;
 use super::ensure;
 use super::reachability::list_sides;
 use crate::model::Id;
@@ -72,11 +72,10 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
             let topic = simulation.sends[index].group;
             let is_final = match state {
                 OperationState::Saved | OperationState::Failed => true,
-                // The draft waits for a readmission or for a key, and the device says so.
+                // The draft waits for a readmission, and the device says so.
                 OperationState::Queued => {
                     simulation.engine(device).get_group_summary(Topic(topic.0))?.membership
                         == Membership::Dropped
-                        || awaits_announced_key(simulation, device, topic)?
                 }
                 OperationState::Sealed => false,
             };

@@ -157,9 +157,21 @@ impl Simulation {
             }
             let users = if is_admin { &view.admins } else { &view.members };
             let changes = self.engine(device).get_group(Topic(topic.0))?.queued_changes;
+            let is_reported = changes.iter().filter(|it| it.user_id.0 == user.0).any(|it| {
+                it.error.as_ref().is_some_and(|error| error.contains("concurrent removal or leave"))
+            });
+            let (record, history) = (&self.records[device], &self.history);
+            let controls =
+                || record.control_events[&topic].iter().map(|&id| (id, history.get_control(id)));
+            let has_unknown_removal = || {
+                controls().filter(|(_, it)| it.removes(user)).any(|(id, _)| {
+                    let mut grants =
+                        controls().filter(|(_, it)| it.author == record.author && it.grants(user));
+                    grants.all(|(_, grant)| !grant.past.contains(&id))
+                })
+            };
             ensure!(
-                users.contains(&user)
-                    || changes.iter().any(|it| it.user_id.0 == user.0 && it.error.is_some()),
+                users.contains(&user) || (is_reported && has_unknown_removal()),
                 Soundness,
                 "the grant of {user:?} by device {device} had no effect, and shows no error"
             );

@@ -178,22 +178,33 @@ impl Record {
         self.outcomes.get(&id) == Some(&Change::Applied)
     }
 
-    /// Lists the received keys of `topic` that have no wrap for the device, and under which a received
-    /// notice announces a removal or leave. What the device seals depends on them.
+    /// Lists the received keys of `topic` that have no wrap for the device, and under which a live device
+    /// has announced a removal or leave. What the device seals depends on them.
     pub fn list_announced_keys(&self, history: &History, topic: Id) -> Vec<Id> {
-        let events = self.received_ids.iter().filter_map(|&id| history.find_event(id));
-        let keys =
-            events.filter(|event| event.topic == topic).filter_map(|event| match event.body {
-                Body::Notice { notice: Notice::Announcement { id, kind: 0, .. }, .. } => Some(id),
-                _ => None,
-            });
-        keys.filter(|&id| self.received_ids.contains(&id) && !history.has_wrap(id, self.author))
-            .collect()
-    }
-
-    /// Returns whether the device has not applied one of [`Self::list_announced_keys`].
-    pub fn lacks_announced_key(&self, history: &History, topic: Id) -> bool {
-        self.list_announced_keys(history, topic).into_iter().any(|id| !self.is_applied(id))
+        let events = self.outcomes.keys().filter_map(|&id| history.find_event(id));
+        let mut announcements = Vec::new();
+        for event in events.filter(|event| event.topic == topic) {
+            if let Body::Notice {
+                notice: Notice::Announcement { id, kind: kind @ (0 | 1), .. },
+                ..
+            } = event.body
+                && (self.received_ids.contains(&id) || self.is_applied(id))
+                && !history.has_wrap(id, self.author)
+                && let Some(applied) = self.control_events.get(&topic)
+            {
+                let is_signer = |author: &Author| author.device == event.device;
+                let is_live = match self.is_applied(id) {
+                    true => history.get_view(id).roster.iter().any(is_signer),
+                    false => history.evaluate_view(applied).roster.iter().any(is_signer),
+                };
+                announcements.push((id, kind == 1, is_live));
+            }
+        }
+        let has_unknown_admin = (announcements.iter())
+            .any(|&(id, is_promotion, is_live)| is_promotion && is_live && !self.is_applied(id));
+        announcements
+            .retain(|&(_, is_promotion, is_live)| !is_promotion && (is_live || has_unknown_admin));
+        announcements.into_iter().map(|(id, ..)| id).collect()
     }
 
     /// Returns whether `id` satisfies its dependents.

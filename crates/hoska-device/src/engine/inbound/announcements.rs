@@ -124,7 +124,7 @@ impl Transaction<'_> {
             if kind == UNCHECKED_GRANT && group.is_authored_by(id, sender.device) {
                 let update = "UPDATE announcements SET is_handled = 1 WHERE topic = ? AND id = ?";
                 self.gate.execute(update, (group.id().0, id.0))?;
-                self.look_up_unconfirmed_users(group, id)?;
+                self.check_unconfirmed_grant(group, id)?;
             }
         }
         Ok(())
@@ -148,7 +148,7 @@ impl Transaction<'_> {
     }
 
     /// Lists the applied grants that their authors have announced as unchecked.
-    pub fn list_announced_grants(&self, group: &Group) -> Result<Vec<EventId>, Error> {
+    fn list_announced_grants(&self, group: &Group) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id, device FROM announcements WHERE topic = ? AND kind = ?";
         let rows = self.gate.query_all(query, (group.id().0, UNCHECKED_GRANT), |row| {
             Ok((EventId(row.get(0)?), DeviceId(row.get(1)?)))

@@ -48,7 +48,7 @@ impl Transaction<'_> {
             let log: UserLog = decode(&bytes)?;
             // This device, or a member whose removal it cannot open, may have carried the reset.
             if group.lacks_exclusion(own, &log)
-                && (generation <= log.generation() || self.has_unopened_key(group)?)
+                && (generation <= log.generation() || !self.list_unopened_keys(group)?.is_empty())
             {
                 return Ok(true);
             }
@@ -63,27 +63,28 @@ impl Transaction<'_> {
         Ok(matches!(&group.get_current_view().members[..], [member]
                 if member.user == own.user && member.log.generation() < generation)
             && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device)
-            && !self.has_unopened_key(group)?)
+            && self.list_unopened_keys(group)?.is_empty())
     }
 
-    /// Returns true if the device holds a key that it cannot open, other than a damaged copy of an
-    /// applied one. Only the holder of a control key can reproduce its commitment or its ciphertext in
+    /// Lists the keys that the device holds and cannot open, other than damaged copies of
+    /// applied ones. Only the holder of a control key can reproduce its commitment or its ciphertext in
     /// a valid event, so nobody can make another key count as such a copy.
-    fn has_unopened_key(&mut self, group: &Group) -> Result<bool, Error> {
+    pub fn list_unopened_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
         let mut unopened = Vec::new();
         for id in self.gate.list_facet_roots(group.id(), Facet::CONTROL_KEY)? {
-            let Some(digests) = self.find_key_digests(id)? else { return Ok(true) };
-            unopened.push(digests);
+            unopened.push((id, self.find_key_digests(id)?));
         }
         for id in group.list_keys().into_iter().rev() {
             if unopened.is_empty() {
                 break;
             }
             if let Some(applied) = self.find_key_digests(id)? {
-                unopened.retain(|other| other.0 != applied.0 && other.1 != applied.1);
+                unopened.retain(|(_, digests)| {
+                    digests.is_none_or(|it| it.0 != applied.0 && it.1 != applied.1)
+                });
             }
         }
-        Ok(!unopened.is_empty())
+        Ok(unopened.into_iter().map(|(id, _)| id).collect())
     }
 
     /// Returns the control commitment and the hash of the ciphertext of the stored key event `id`.

@@ -1,7 +1,5 @@
 //! The events that a review authors: a succession, ratifications, cutoffs and repeated exclusions.
 
-use std::collections::BTreeSet;
-
 use hoska_group::{
     Author, Decision, DecisionOptions, ExclusionId, Group, LastSeen, MAX_MEMBERS, SyncProgress,
     UserId,
@@ -114,7 +112,8 @@ impl Transaction<'_> {
             (self.get_joined_group(topic)?, self.list_rejected_changes(topic)?);
         let mut decisions = group.list_decisions(self.get_user_id()?, progress, &distrusted);
         if !decisions.is_empty() {
-            let keys = self.list_unopened_keys(&group)?;
+            let key_ids = self.list_unopened_keys(&group)?;
+            let keys = self.load_keys(key_ids)?;
             for user in group.defer_ratifications(&mut decisions, &distrusted, &keys) {
                 self.record_deferred_ratification(topic, user)?;
             }
@@ -223,23 +222,6 @@ impl Transaction<'_> {
             }
         }
         self.load_keys(key_ids)
-    }
-
-    /// Lists the key events that this device cannot open, except altered copies of applied ones.
-    fn list_unopened_keys(&mut self, group: &Group) -> Result<Vec<Envelope>, Error> {
-        let mut keys =
-            self.load_keys(self.gate.list_facet_roots(group.id(), Facet::CONTROL_KEY)?)?;
-        let epochs = BTreeSet::from_iter(keys.iter().map(|key| Some(key.header().epoch)));
-        let mut key_ids = group.list_keys();
-        key_ids.retain(|&id| epochs.contains(&group.get_epoch(id)));
-        let get_ephemeral_key = |key: &Envelope| key.key_seal().map(|seal| seal.ephemeral_key);
-        for applied in self.load_keys(key_ids)? {
-            keys.retain(|key| {
-                key.header().nonce != applied.header().nonce
-                    && get_ephemeral_key(key) != get_ephemeral_key(&applied)
-            });
-        }
-        Ok(keys)
     }
 
     fn load_keys(&mut self, key_ids: Vec<EventId>) -> Result<Vec<Envelope>, Error> {

@@ -201,16 +201,10 @@ impl Transaction<'_> {
     }
 
     /// Lists the changes of which this device knows that they were not saved in time.
-    ///
-    /// It also lists the exported grants by a user who has demoted itself concurrently. They can be any
-    /// time younger than the demotion, and a ratification would share the messages since then.
-    pub(super) fn list_rejected_changes(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
+    pub(super) fn list_rejected_changes(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM late_grants WHERE topic = ?";
         let mut ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
         ids.extend(self.list_distrusted(topic, true)?);
-        let group = self.get_joined_group(topic)?;
-        let exported = self.list_announced_grants(&group)?.into_iter();
-        ids.extend(exported.filter(|&id| group.is_void_by_self_demotion(id)));
         Ok(ids)
     }
 

@@ -89,10 +89,21 @@ impl Transaction<'_> {
 
     /// Makes the group's outbox wait for lookups of the users of the grant `id`, unless it is
     /// confirmed or this device's own.
-    pub fn look_up_unconfirmed_users(&mut self, group: &Group, id: EventId) -> Result<(), Error> {
+    ///
+    /// It does not ratify such a grant that has arrived after its author's demotion of itself. That would
+    /// share the messages since the demotion, which can precede the grant.
+    pub fn check_unconfirmed_grant(&mut self, group: &Group, id: EventId) -> Result<(), Error> {
+        let is_late = group.is_void_by_self_demotion(id);
+        if is_late {
+            self.read_stored_confirmations(group)?;
+        }
         let query = "SELECT 1 FROM unconfirmed_grants WHERE topic = ? AND id = ? AND stage != ?";
         if !self.gate.has_row(query, (group.id().0, id.0, AWAITS_RECEIPTS))? {
             return Ok(());
+        }
+        if is_late {
+            self.gate
+                .execute("INSERT OR IGNORE INTO late_grants VALUES (?, ?)", (group.id().0, id.0))?;
         }
         let users = BTreeSet::from_iter(group.list_invitees(id).iter().map(|it| it.author.user));
         let mut members =
@@ -182,10 +193,7 @@ impl Transaction<'_> {
     fn schedule_turns(&mut self, topic: Topic) -> Result<(), Error> {
         let (group, own) =
             (self.get_joined_group(topic)?, self.get_signer()?.as_local().to_author());
-        // A confirmation can arrive before its grant.
-        for envelope in self.list_notices(topic)? {
-            self.read_confirmation(&group, &envelope)?;
-        }
+        self.read_stored_confirmations(&group)?;
         for id in self.list_unconfirmed_grants(topic, AWAITS_AUTHOR, Some(0))? {
             // A device that has joined later takes no turn: earlier releases have confirmed no grant.
             let key = group.find_first_key_after(id);
@@ -201,6 +209,11 @@ impl Transaction<'_> {
             self.gate.execute(update, (AWAITS_TURN, delay_ms, topic.0, id.0))?;
         }
         Ok(())
+    }
+
+    /// A confirmation can arrive before its grant.
+    fn read_stored_confirmations(&mut self, group: &Group) -> Result<(), Error> {
+        self.list_notices(group.id())?.iter().try_for_each(|it| self.read_confirmation(group, it))
     }
 
     fn send_confirmation(&mut self, topic: Topic) -> Result<(), Error> {

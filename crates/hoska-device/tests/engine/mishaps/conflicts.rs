@@ -112,12 +112,15 @@ fn readmission_after_a_void_one_restores_both_absences() {
 }
 
 #[test]
-fn stale_promotion_of_a_dropped_user_restores_its_absence() {
+fn readmission_after_a_stale_promotion_restores_the_absence() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut bob, mut granter, mut carol]) = drop_user(relay);
     bob.pull(&mut granter);
     bob.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
     bob.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(carol.get_texts(group), NO_TEXTS);
+    alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
     relay.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(carol.get_texts(group), ["missed"]);
 }

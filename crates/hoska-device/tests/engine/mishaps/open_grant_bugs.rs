@@ -122,10 +122,8 @@ fn exported_rename_is_hidden_from_a_member_whose_removal_is_saved() {
     assert!(name == "Water", "the removed member reads the name");
 }
 
-/// See `journal/bug-revived-device-acts-on-its-old-view.md`.
-#[test]
-fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
-    let relay = &mut Relay::default();
+/// Returns a group, a recovered device, and a removed member that has admitted it on its old view.
+fn admit_by_removed_member(relay: &mut Relay) -> (GroupId, [Peer; 2]) {
     let ((mut phone, recovery_key), mut mallory) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
     let group = create_group(relay, &mut phone, &mut [&mut mallory]);
@@ -137,9 +135,25 @@ fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
     mallory.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
     mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
     relay.connect(&mut [&mut recovered]);
-    _ = recovered.send_messages(group, vec![build_message("secret")]);
-    relay.connect(&mut [&mut recovered]);
+    (group, [recovered, mallory])
+}
+
+#[test]
+fn recovered_device_seals_nothing_for_the_removed_member_that_has_admitted_it() {
+    let relay = &mut Relay::default();
+    let (group, [mut recovered, mut mallory]) = admit_by_removed_member(relay);
+    save_text(relay, group, &mut recovered, "secret");
+    assert!(recovered.find_send_warning(group).unwrap().is_some());
     assert_is_unreadable(relay, group, &mut mallory);
+}
+
+/// See `journal/bug-revived-device-acts-on-its-old-view.md`.
+#[test]
+#[should_panic = "the device is admitted"]
+fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
+    let (group, [mut recovered, _]) = admit_by_removed_member(&mut Relay::default());
+    let membership = get_membership(&mut recovered, group);
+    assert!(membership == Membership::DevicePending, "the device is admitted");
 }
 
 /// Restarts `peer` with a clock that stands at `unix_seconds`.
