@@ -18,7 +18,7 @@ No stored event is judged differently. Every ratification must accept the step-d
 because nobody can remove a creator who never returns, and the group would be blocked for good. A disowned leave without a removal is not repeated: that is the documented undo.
 
 **A regression.** An independent tester (a model) of this fix let a thief add an accomplice, step down and have the creator removed, all after a courier had saved the revocation. The owner's device then left
-(`membership/revoked_device_makes_the_creator_leave`). It now leaves only if it knew the remover as an admin when it revoked. The simulator's scenario has the same events as that theft, so
+(`membership/revoked_device_makes_the_creator_leave`). It now leaves only if it knew the remover as an admin when it revoked, and the remover still is one. The simulator's scenario has the same events as that theft, so
 `open-violations/creator-returns-by-an-exported-revocation` stays an expected failure.
 
 **Tests.** `removed_creator_does_not_stay_by_an_exported_revocation` and `creator_stays_although_its_revoked_device_backdates_a_handover` in `mishaps/conflicts.rs`, which also has the expected failure.

@@ -27,6 +27,7 @@ impl Evaluation<'_> {
                 |disowner| authority.is_some_and(|it| ledger.precedes(it, disowner));
             self.iter_grants(user).all(|grant| !ledger.precedes(removal.change, grant.change))
                 && !self.is_void(removal.change)
+                && self.find_admin_grant(ledger.changes[removal.change].author.user).is_some()
                 && resignations.iter().any(|resignation| {
                     ledger.precedes(resignation.change, removal.change)
                         && ledger.iter_disowners(resignation.change, past).all(knows_remover)
