@@ -41,3 +41,6 @@ every member downloads. Former members see which device has made it. A member ca
 
 **Tests.** `mishaps/announcements.rs`. It replaces `joiners_of_a_stale_grant_exchange_messages_…`, which required a message that the removed user could read.
 The simulator counts an announced key as a dependency of a draft, so the draft's ten seconds start when a holder of that key is reachable.
+
+An independent tester (a model) of this fix showed the permanent wait for a whole group, after a handover and an exported leave (`membership/exported_leave_blocks_the_remaining_members`, an expected failure).
+The fix stays, because those members would otherwise seal for the leaver. Letting former members answer a key request with the control key was not tried.
