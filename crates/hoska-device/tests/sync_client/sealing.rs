@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hoska_device::replica::{MAX_SYNC_AGE, Replica, TopicMode};
+use hoska_device::sync::ConnectionId;
 use hoska_wire::Topic;
 use hoska_wire::frame::DeviceFrame;
 
@@ -501,6 +502,30 @@ fn peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung() {
         world.get_replica(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(700));
     }
+}
+
+#[test]
+fn peers_do_not_stand_in_for_hung_relays_that_have_restarted() {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    world.relays.iter_mut().for_each(|relay| relay.handshake_cost = 1000 * PROMISE);
+    world.cut_connections(author);
+    world.run_for(2 * PROMISE);
+    world.set_offline(0, true);
+    for relay in 0..3 {
+        world.restart_relay(relay, world.relays[relay].storage.clone());
+        world.relays[relay].handshake_cost = Duration::from_secs(5);
+    }
+    // The restarts reset every pending handshake.
+    for connection in (0..100).map(ConnectionId) {
+        world.devices[author].client.handle_closed(connection, "reset", world.now);
+    }
+    // A relay accepts a connection after two round trips.
+    world.devices[author].profile.round_trip = Duration::from_secs(2);
+    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.run_until(2 * PROMISE, |world| {
+        assert!(!can_peers_stand_in(world, author, history.topic));
+        world.get_connectivity(author).edge.is_some()
+    });
 }
 
 #[test]

@@ -7,9 +7,10 @@ use hoska_wire::Topic;
 
 use super::Client;
 use crate::replica::{MAX_SYNC_AGE, Replica, SyncTime};
-use crate::sync::Time;
 use crate::sync::confirmations::get_fallback_timeout;
 use crate::sync::freshness::LOSSY_ROUND_TRIP_COUNT;
+use crate::sync::link::Phase;
+use crate::sync::{ConnectionId, Time};
 
 /// How long a running device dials relays before it presumes them unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -139,6 +140,17 @@ impl Client {
             let limit = if redial.is_relay_hung { FIRST_ANSWER_TIMEOUT } else { Duration::MAX };
             (*topic, redial.start_time + timeout.min(limit))
         })
+    }
+
+    /// Call it when `connection` is closed. A relay that resets a pending handshake may have restarted,
+    /// so its next acceptance is progress.
+    pub(super) fn forget_hung_relays(&mut self, connection: ConnectionId) {
+        if let Some(outage) = &mut self.outage
+            && self.links.get(connection).is_some_and(|link| link.phase == Phase::Accepted)
+        {
+            outage.overdue_time = None;
+            outage.redials.values_mut().for_each(|redial| redial.is_relay_hung = false);
+        }
     }
 
     pub(super) fn get_outage_deadline(&self, now: Time) -> Option<Time> {
