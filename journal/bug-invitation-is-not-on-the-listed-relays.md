@@ -59,4 +59,7 @@ that hangs stop all saving. A stand-in now asks every linked home for the archiv
 
 **Cost.** During a catch-up, the first receipt of each partition takes up to three more round trips between relays.
 
+**Open.** A home still signs between its start and its first link. The script lost 6 to 13 messages in 3 of 5 runs, and none in 9 runs that waited for the link, so it is listed as racy.
+The candidate is to hold publishes in `advance_publish` while the router is starting and hears no other home.
+
 **Test.** `home_that_is_catching_up_signs_only_with_the_invitation`.
