@@ -252,3 +252,41 @@ reproduction scripts or stored scenarios. It ran nothing, so the replacements ar
 
 The replacements for `check_recovered_feed`, `formats/texts.rs`, the script of the reply, `has_outlived_retention` and `has_unreachable_exclusion` are applied.
 For retention, the checker asks the index of each relay, because a log keeps a deleted event until its compaction. All simulator tests pass with the stricter checks.
+
+## Changes from `442e8fd` to `dbf1d72`
+
+A model that wrote none of them read the changes to existing tests, checkers, scripts and known issues, and `3484ffe`.
+It ran nothing, so the defects are not reproduced and the replacements are not compiled.
+
+### Weaker
+
+| Test or claim | Change | Defect that it misses | Replacement |
+|---|---|---|---|
+| `check_outboxes`, `check_grants_are_sealed` | `awaits_announced_key` lets a draft or grant stay queued at the end of a run | A send that stays queued for good (seed 3062000393). C6 exempts only a dropped user and an upgrade, and the same wait of a revived device is in `open-violations`. The exemption also applies while a holder of the key is connected, and grants have no draft deadline. K7 has neither an expected failure nor a †. | Remove both `awaits_announced_key` terms. Store seed 3062000393 in `open-violations` with `# Expected violation: Refusal`. Add "for good if none returns" to K7. |
+| `list_announced_keys` | Any announcement of an exclusion postpones a draft's deadline | A removed member or stranger who blocks drafts. The product counts only a live signer, or an unknown one beside an announced promotion; the model ignores the signer. Such a key is no dependency under B7. | Keep an announcement only if `event.device` was in the roster of the recipient's view while the key was unapplied, or if a device of that roster has announced an unapplied promotion. Record that at receipt. |
+| The simulator's check that a grant has an effect | Passes if any change for that user has an error | An addition that is discarded for another reason, or silently beside the error of an earlier one (M18). | Require `it.error.as_ref().is_some_and(\|error\| error.contains("concurrent removal or leave"))`, and that the device has applied a removal or leave of `user` that is not in `history.get_control(grant_id).past`. |
+| `check_not_marked` | Unchanged, but `after_removal` now needs every copy to be marked | A mark on a saved event while another copy of its send is unmarked (M10). | Keep the `get_message` call, and require `!message.after_removal && !simulation.engine(device).is_event_marked(EventId(id.0))?`. |
+| `removed_member_with_an_old_store_cannot_admit_a_recovered_device` | No longer an expected failure | It checks only that the text is unreadable, and discards the result of the send. The README still lists the admission, without a †, and `bug-revived-device-acts-on-its-old-view.md` says that the test fails. | Add a test with the same set-up and `assert_eq!(get_membership(&mut recovered, group), Membership::DevicePending)`. If it fails, mark it `should_panic`; otherwise narrow the README's row. Correct the journal. |
+| README: the row on hung relays is removed, and a leak's threshold rises from 4 s to 5 s | The wait behind hung relays is capped at 8.5 s | By its journal entry, the fix lets a LAN peer stand in above a round trip of about 3.4 s if hung relays restart just before the draft. That can seal for a removed member. The README says 5 s, and no test shows the case. | Copy `attempt_that_follows_a_draft_is_kept_until_peers_stand_in`, with `handshake_cost = 1000 * PROMISE` as the outage. Before the draft, restore that cost, call `reset_connection` for each relay and set `round_trip` to 2 s. If it fails, remove the cap (a leak is worse than the delay), or mark it `should_panic` and list 3.4 s. |
+| `history/unsaved_imports_stays_set_after_full_relays`, `sync/download_delays_urgent_messages_after_a_fall_to_2g` | Left `racy` and the README, and are in no list, so CI does not run them | A return of the shared backoff, because `eda3d90` adds no test. The new Rust test of downloads has no fall of the link's rate. | Add both to `regressions` in `repro/expectations.toml`. |
+| README: K13 gains removals and demotions | No expected failure is added, and the row has no † | CI does not show that a removed member reads an exclusion that is sealed without a round. | Add `#[should_panic(expected = "the removed member has read the change")]` on `check_change_is_hidden(\|bob, group, member\| drop(bob.remove_member(group, member, None).unwrap()))`, or add a †. |
+| README: K47 is removed | A garbled label gets a note, which `roster_label_in_a_code_page_is_garbled` has always accepted | Labels still show U+FFFD, and a warning is not a fix. By the journal, a reload still loses the readmission and admin ticks and a reduced photo's original. | Restore the row as K47 †: "A roster is not UTF-8, or a form is reloaded. Labels show U+FFFD and name the cause. The readmission and admin ticks and a photo's original are lost." Set the journal's status to partly fixed. |
+| `corrupt_record` (`3484ffe`) | Skips every message from before the expiry | The rules exempt only `may_be_expired`. R12 protects the current epoch and messages with a stored reply, so the self-test misses a checker that excuses their loss. | Filter by `not history.may_be_expired(saved[e["event_id"]])`. With `--retention`, save a message and a reply before the fault, and assert `history.precedes_expiry(send["time"])` for the selected entry. |
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| `joiners_of_a_stale_grant_exchange_messages_…` is deleted | It required a message that the removed user could read, against M2. `check_draft_waits` covers its second half, and K7 lists the cost. |
+| Four expected failures move to `announcements.rs`; those for promotions, a second revocation, a partitioned relay and a stand-in now pass in place | Equivalent set-ups with the same or more assertions. K3, K12's leave and a stand-in that was down have new expected failures. |
+| Three scenarios move to `regressions` | Only their comments change. That of the lost addition depends on the weaker grant check above. |
+| `wait_for_round` in the simulator | The runtime has the same wait, with the same 5 s. |
+| `is_event_marked` in the convergence check | Used only where the model leaves a mark open. The listed mark is still compared. |
+| `copy_that_is_marked_after_a_removal_…` counts commands | Its old assertion needed a rewritten feed entry. The new one requires exactly one action. |
+| `compaction_keeps_an_unreadable_record_…` damages the other copies instead of stopping their relays | Nothing expires while a relay is down now. It also asserts that the sweep has run. |
+| The snapshot script renames the marker back | That is what a snapshot does. `copy_from_the_last_run_…` covers the deletion, and the offline case stays in `failing`. |
+| `postdate_draft` in the format test | It changes a temporary copy. The unchanged store is opened too, and the README lists the new dependence on the clock. |
+| `late_uploads`, `presumed_first_directory_…`, `start_with_uninvolved_stand_in`, `open_snapshot`, 68 imports, versions, `--allow-unverified`, notices in the unblock benchmark | Set-up or exact constants that follow the fixes |
+| `is_retained`, `has_unreachable_exclusion`, `recovery_without_a_lookup_…`, `full_store_stays_synced_…`, three stores in the migration script | Stricter |
+| The other removed or narrowed rows of the README | Each has a fix and a test or script that CI runs. |
+| Fixtures | Those of versions 1 to 3 are untouched, and those of version 4 were added once (`4a65b07`). Only version 5 was written again. |

@@ -1376,7 +1376,7 @@ def corrupt_record(history, rule):
         if e.get("message") and e["group_id"] == group_id and e["event_id"] in saved
     ]
     # No rule reports the absence of a message that may have expired.
-    entries = [e for e in entries if not history.precedes_expiry(saved[e["event_id"]]["time"])]
+    entries = [e for e in entries if not history.may_be_expired(saved[e["event_id"]])]
     entry, own = entries[0], [e for e in entries if saved[e["event_id"]]["store"] == store["index"]]
     send, other = saved[entry["event_id"]], next(s for s in history.final_stores if s["user"] != 0)
     own_message = next(m for m in group["messages"] if m["event_id"] == own[-1]["event_id"])
