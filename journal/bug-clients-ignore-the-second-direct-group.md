@@ -10,3 +10,7 @@ No row, rank 2. Status: fixed. Independent testers (models) of the clients found
 | `follow` skipped a group for good. | It cached that the device was no member. It now compares the other user. | `repro/clients/follow_skips_a_direct_group_after_a_leave` |
 
 **Cost.** Each refresh of the page reads the groups of the conversations that have several.
+
+**Regression.** An independent tester (a model) found that `follow` then skipped the last messages before the other user's leave: the group had no other member to compare.
+A message's author now identifies that user too, and a group that has matched stays followed. By reading, the user's own messages in a group that the other user has left are
+still skipped until the group has matched. Test: `repro/clients/follow_skips_the_last_messages_before_a_leave`.

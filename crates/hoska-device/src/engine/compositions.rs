@@ -63,6 +63,26 @@ impl Engine {
         })
     }
 
+    /// Like [`Self::update_composition`], but it keeps the stored `excluded_user_ids` and ignores those
+    /// of `fields`. It does not count as having listed a user who was added during an edit.
+    pub fn update_composition_content(
+        &mut self,
+        group_id: GroupId,
+        mut fields: CompositionFields,
+        expected_version: Option<&str>,
+    ) -> Result<Composition, Error> {
+        self.transact(|transaction| {
+            let stored = transaction.get_composition(group_id)?;
+            fields.excluded_user_ids.clone_from(&stored.fields.excluded_user_ids);
+            if stored.fields != fields {
+                check_version(&stored, expected_version)?;
+            }
+            transaction.store_composition_fields(group_id, &fields)?;
+            transaction.end_edit_if_empty(group_id)?;
+            transaction.get_composition(group_id)
+        })
+    }
+
     /// Appends a file to a group's composition. A photo or video loses its metadata, as in
     /// [`NewFile::strip_metadata`], unless `keep_metadata` is set.
     pub fn add_composition_file(

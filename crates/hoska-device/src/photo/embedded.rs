@@ -4,11 +4,14 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use memchr::memmem;
 
-/// The GPS directory entry of any TIFF structure, Exif in JPEG, HEIF and PNG, extended WebP, a position
-/// in XMP, a movie header, and JPEG in Base64. Each is too long to occur in 16 MiB by chance.
-const METADATA_SIGNATURES: [&[u8]; 13] = [
-    b"\x25\x88\x04\0\x01\0\0\0",
-    b"\x88\x25\0\x04\0\0\0\x01",
+/// The GPS directory entry of any TIFF structure, in each byte order.
+const GPS_ENTRY_SIGNATURES: [&[u8]; 2] = [b"\x25\x88\x04\0\x01\0\0\0", b"\x88\x25\0\x04\0\0\0\x01"];
+/// The header of a TIFF structure, and its variants in ORF, RW2 and JPEG XR.
+const TIFF_HEADER_SIGNATURES: [&[u8]; 7] =
+    [b"II*\0", b"MM\0*", b"IIRO", b"IIRS", b"MMOR", b"IIU\0", b"II\xbc"];
+/// Exif in JPEG, HEIF and PNG, extended WebP, a position in XMP, a movie header, and JPEG in Base64.
+/// Each is too long to occur in 16 MiB by chance.
+const METADATA_SIGNATURES: [&[u8]; 11] = [
     b"Exif\0\0II*\0",
     b"Exif\0\0MM\0*",
     b"eXIfII*\0",
@@ -62,7 +65,12 @@ pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
 }
 
 fn has_metadata_signature(bytes: &[u8]) -> bool {
-    METADATA_SIGNATURES.iter().any(|signature| memmem::find(bytes, signature).is_some())
+    has_any_signature(bytes, &GPS_ENTRY_SIGNATURES)
+        || has_any_signature(bytes, &METADATA_SIGNATURES)
+}
+
+fn has_any_signature(bytes: &[u8], signatures: &[&[u8]]) -> bool {
+    signatures.iter().any(|signature| memmem::find(bytes, signature).is_some())
 }
 
 fn is_opaque_archive(bytes: &[u8]) -> bool {
@@ -96,7 +104,13 @@ fn has_encoded_media(bytes: &[u8]) -> bool {
         return true;
     }
     digits.retain(u8::is_ascii_hexdigit);
-    iter_alignments(&digits, 2).flat_map(hex::decode).any(|it| is_media(&it))
+    iter_alignments(&digits, 2).flat_map(hex::decode).any(|decoded| {
+        // A GPS entry has only decimal digits, so a table of numbers can match it without a header.
+        has_any_signature(&decoded, &GPS_ENTRY_SIGNATURES)
+            && has_any_signature(&decoded, &TIFF_HEADER_SIGNATURES)
+            || has_any_signature(&decoded, &METADATA_SIGNATURES)
+            || has_nested_zip_media(&decoded)
+    })
 }
 
 /// Omits the escaped line ends of JSON and XML, and converts the URL-safe alphabet.

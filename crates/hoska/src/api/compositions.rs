@@ -116,9 +116,12 @@ async fn set_composition(
         let is_empty = body.rest == CompositionFields::default()
             && engine.get_composition(group_id)?.files.is_empty();
         let requested_ids = body.excluded_user_ids.or(is_empty.then(Vec::new));
-        let excluded_user_ids = resolve_exclusions(engine, group_id, requested_ids)?;
+        let expected_version = expected_version.as_deref();
+        let Some(excluded_user_ids) = requested_ids else {
+            return engine.update_composition_content(group_id, body.rest, expected_version);
+        };
         let fields = CompositionFields { excluded_user_ids, ..body.rest };
-        engine.update_composition(group_id, &fields, expected_version.as_deref())
+        engine.update_composition(group_id, &fields, expected_version)
     });
     Ok(Json(update.await?))
 }

@@ -1,7 +1,6 @@
 //! `hoska send` and `hoska follow`.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::thread;
@@ -106,7 +105,8 @@ impl FollowCommand {
         let connection = self.data_directory.connect()?;
         connection.require_running_device("hoska follow")?;
         let filter = self.group.map(|query| find_group(&connection, &query)).transpose()?;
-        let mut peer_id = filter.map(|id| find_direct_peer(&connection, id)).transpose()?.flatten();
+        let mut peer_id =
+            filter.map(|id| find_direct_peer(&connection, id, None)).transpose()?.flatten();
         let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
         note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
@@ -115,31 +115,32 @@ impl FollowCommand {
         // A held event makes no feed entry, so the alerts are polled. The thread ends with the process.
         thread::spawn(move || watch_alerts(&client, output));
         // A second group of a direct conversation can arrive at any time.
-        let mut peer_ids = BTreeMap::new();
+        let (mut followed_ids, mut completed_lookups) = (BTreeSet::new(), BTreeSet::new());
         for item in items {
             let FeedItem { entry, message } = item?;
             let Some(group_id) = entry.group_id else { continue };
             // The group that an ID selects can arrive after the start.
             if filter == Some(group_id) && peer_id.is_none() && entry.membership.is_some() {
-                peer_id = find_direct_peer(&connection, group_id)?;
+                peer_id = find_direct_peer(&connection, group_id, None)?;
             }
-            if filter.is_some_and(|filter| filter != group_id) && message.is_some() {
-                if peer_id.is_none() {
+            if let Some(message) = &message
+                && filter.is_some_and(|filter| filter != group_id)
+                && !followed_ids.contains(&group_id)
+            {
+                let author_id = peer_id.filter(|&user_id| user_id == message.author_user_id);
+                if peer_id.is_none()
+                    || !completed_lookups.insert((group_id, author_id))
+                    || find_direct_peer(&connection, group_id, author_id)? != peer_id
+                {
                     continue;
                 }
-                let group_peer_id = match peer_ids.entry(group_id) {
-                    Entry::Occupied(entry) => *entry.get(),
-                    Entry::Vacant(entry) => *entry.insert(find_direct_peer(&connection, group_id)?),
-                };
-                if group_peer_id != peer_id {
-                    continue;
-                }
+                followed_ids.insert(group_id);
             }
             if let Some(message) = message {
                 printer.print(group_id, &[message])?;
             } else if entry.membership.is_some() {
                 printer.invalidate_names(group_id);
-                peer_ids.remove(&group_id);
+                completed_lookups.retain(|&(id, _)| id != group_id);
             }
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))
