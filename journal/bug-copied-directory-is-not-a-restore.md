@@ -15,8 +15,10 @@ A cancellation raises the count too, which covers a copy from the device's last 
 name. This costs one commit per opening and one query per fsync.
 Test: `restores::copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelled_offline` and `copy_from_the_last_run_*`.
 
-**A copy from before the upgrade** records no file. It counts as restored if its file was born after each of its last 1,000 sends.
+**A copy from before the upgrade** records no file. It counts as restored if its file was born after each of the last 1,000 sends up to its oldest queued draft.
 Comparing only the oldest draft took an original with one wrong time for a copy, as an independent tester (a model) showed with `operator/upgrade_treats_the_original_as_a_copy`.
+Comparing later sends too fixed that script, but then one new draft on a copy hid it, and a cancelled draft was sent (`operator/used_copy_sends_a_cancelled_draft_after_the_upgrade`).
+Both stores have an early draft followed by later ones, so no rule separates them. The visible failure was chosen, and the first script fails again.
 Files that were overwritten in place keep their time of birth, and earlier releases left no marker, so that case equals a snapshot.
 That was first rejected because it rests on the clock. But a clock that was set back only fails drafts visibly and refuses a reset, while a missed copy sends cancelled text.
 Test: `fixtures_of_every_release_open_with_their_whole_content` opens each store as a copy and, with a later time in its draft, as the original.

@@ -8,4 +8,6 @@ Found by an independent tester (a model) of the operator's tools. A queued leave
 
 **Fix.** A restore fails every queued change visibly. The cost is that the user repeats a leave that is still intended.
 
-**Test.** `repro/operator/restore_repeats_a_failed_leave`.
+A tester (a model) of the fix found that a user who stays could not discard the failed leave, or its alert. It is now discarded like a failed addition.
+
+**Test.** `repro/operator/restore_repeats_a_failed_leave` and `restored_leave_cannot_be_discarded`.

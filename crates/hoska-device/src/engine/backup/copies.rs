@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
+use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 use rusqlite::Connection;
 
 use crate::engine::Engine;
 use crate::engine::commit::Migration;
+use crate::engine::store::operations::IS_QUEUED;
 use crate::engine::store::reserve::Priority;
 use crate::engine::store::{database, sqlite};
 use crate::model::{DeviceId, OperationId, Sequence};
@@ -118,7 +120,7 @@ impl Engine {
     }
 
     /// A store before version 4 has recorded no file. It is a copy if its file was born after all its
-    /// last sends. Both times are from the device's clock, which may have been wrong for some.
+    /// sends up to the oldest queued draft. The device's clock may have been wrong for some of them.
     fn is_migrated_copy(&mut self, created_ns: Option<i64>) -> Result<bool, Error> {
         let Some(created_ns) = created_ns else { return Ok(false) };
         let created_seconds = Duration::from_nanos(created_ns.unsigned_abs()).as_secs();
@@ -126,8 +128,11 @@ impl Engine {
             if !transaction.gate.has_row("SELECT 1 FROM store_file WHERE is_migrated", [])? {
                 return Ok(false);
             }
-            let query = "SELECT id, topic, event_id FROM operations
-                         WHERE event_id IS NOT NULL OR draft IS NOT NULL ORDER BY position DESC LIMIT ?";
+            let query = formatcp!(
+                "SELECT id, topic, event_id FROM operations WHERE (event_id IS NOT NULL OR draft IS NOT NULL)
+                 AND position <= ifnull((SELECT min(position) FROM operations WHERE {IS_QUEUED}), position)
+                 ORDER BY position DESC LIMIT ?"
+            );
             let rows: Vec<(_, _, Option<_>)> =
                 transaction.gate.query_all(query, [MAX_COMPARED_SEND_COUNT], |row| row.try_into())?;
             let mut is_copy = false;

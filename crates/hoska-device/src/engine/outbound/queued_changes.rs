@@ -584,7 +584,7 @@ impl Transaction<'_> {
     }
 
     /// Takes `user` out of the queued grants, or only out of the failed ones, and discards its failed
-    /// removal. Returns whether it was in any.
+    /// removal or leave. Returns whether it was in any.
     pub(super) fn cancel_queued_grants(
         &mut self,
         topic: Topic,
@@ -592,8 +592,12 @@ impl Transaction<'_> {
         only_failed: bool,
     ) -> Result<bool, Error> {
         let mut has_cancelled = false;
+        let is_own_discard = user == self.get_signer()?.contact.log.user_id();
         for mut entry in self.list_queued_changes(topic)? {
             if matches!(entry.change, QueuedChange::RestoredRemoval { user: target, .. } if target == user)
+                || (is_own_discard
+                    && entry.error.is_some()
+                    && matches!(entry.change, QueuedChange::Leave))
             {
                 self.delete_queued_change(entry.position)?;
                 has_cancelled = true;

@@ -38,7 +38,10 @@ impl Engine {
         };
         let (mut essential, is_rest_stored) = self.select_essential(&envelopes)?;
         if is_rest_stored {
-            return commit(self, envelopes, Priority::Essential);
+            match commit(self, envelopes.clone(), Priority::Essential) {
+                Err(error) if has_ordinary && error.category() == ErrorCategory::StorageFull => {}
+                result => return result,
+            }
         }
         if !matches!(error, Error::QuotaExceeded { .. }) {
             let space = self.reserve.measure_space(&self.connection)?;
@@ -46,7 +49,14 @@ impl Engine {
         }
         // An invitation makes further events essential, and nothing supplies those of a file again.
         while !essential.is_empty() {
-            let selected = envelopes.extract_if(.., |envelope| essential.contains(&envelope.id()));
+            // A thread may exceed the reserve, and must not take control and urgent events with it.
+            let mut selected =
+                envelopes.iter().filter(|envelope| essential.contains(&envelope.id()));
+            let has_urgent = selected.any(|envelope| envelope.header().class <= Class::Urgent);
+            let selected = envelopes.extract_if(.., |envelope| {
+                essential.contains(&envelope.id())
+                    && (!has_urgent || envelope.header().class <= Class::Urgent)
+            });
             commit(self, selected.collect(), Priority::Essential)?;
             (essential, _) = self.select_essential(&envelopes)?;
         }

@@ -161,7 +161,7 @@ export class PendingMembers {
       { className: "list-row is-wrapping" },
       createAvatar(user_id, name),
       createLines(createText("", name), detail),
-      (role || is_removal) &&
+      !!(role || error) &&
         createButton(error ? "Discard" : "Do not add", cancel, {
           className: "link-button is-destructive",
         }),
