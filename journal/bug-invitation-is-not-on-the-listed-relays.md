@@ -59,7 +59,7 @@ that hangs stop all saving. A stand-in now asks every linked home for the archiv
 
 **Cost.** During a catch-up, the first receipt of each partition takes up to three more round trips between relays.
 
-**Open.** A home still signs between its start and its first link. The script lost 6 to 13 messages in 3 of 5 runs, and none in 9 runs that waited for the link, so it is listed as racy.
-The candidate is to hold publishes in `advance_publish` while the router is starting and hears no other home.
+A home still signed between its start and its first link, and the script failed in 3 of 5 runs. A starting home now holds its devices' publishes until it hears another, for at most 1.5 s,
+and 10 of 10 runs passed. The script is listed as racy, because a home whose links are slower than that, or silent, signs like one on the far side of a partition.
 
 **Test.** `home_that_is_catching_up_signs_only_with_the_invitation`.
