@@ -8,10 +8,9 @@ Rank 3. Status: fixed.
 
 **Cause.** Acknowledgments are control events, which have the highest priority.
 
-**Fix.** Once 32 control events wait, further acknowledgments are queued with the ordinary messages.
+**Fix.** Once 32 control events wait, further acknowledgments go to a lane of their own, after urgent messages and before ordinary ones.
+They have the upper half of the control positions, and their own cursor in the publisher.
 
-**Rejected.** Queueing all of them there would put the acknowledgment of an urgent message behind the device's own backlog.
+**Failed attempt.** The first fix queued them after the ordinary messages. An independent tester (a model) of the relays showed that 28 of 60 then waited 81 s for the device's own backlog.
 
-**Cost.** That still happens to the acknowledgments beyond the 32.
-
-**Test.** `bounded_number_of_acknowledgments_precedes_an_urgent_message`.
+**Tests.** `bounded_number_of_acknowledgments_precedes_an_urgent_message`, and `repro/sync/acknowledgments_wait_for_the_recipients_drafts`.

@@ -90,6 +90,10 @@ pub enum Presence {
 /// Orders the upload queue: an event follows its dependencies. Positions are never reused.
 pub type UploadPosition = u64;
 
+/// Control uploads above this position are acknowledgments that follow urgent messages. New uploads
+/// are appended on both sides of it, so each side needs its own cursor.
+pub const FIRST_DEMOTED_POSITION: UploadPosition = 1 << 55;
+
 /// An event that must be published until it is saved.
 #[derive(Clone, Debug)]
 pub struct Upload {

@@ -22,41 +22,33 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 static FAMILY_HISTORY: LazyLock<Mutex<FamilyHistory>> =
     LazyLock::new(|| Mutex::new(FamilyHistory::new()));
 
-/// Avoids an address family that passes TCP's handshake and nothing else, as with a broken MTU.
+/// Avoids an address family that passes TCP's handshake and nothing else. A completed TLS handshake
+/// restores the resolver's order, because its small packets also pass a path with a broken MTU.
 struct FamilyHistory {
-    /// The latest connection to each host that has both families.
-    connections: LruCache<String, FamilyOutcome>,
+    /// The dual-stack hosts whose latest connection has no TLS handshake, and whether it used IPv6.
+    failures: LruCache<String, bool>,
     /// The latest of any host. It stands in for those without one, because the fault is usually local.
-    last_outcome: Option<FamilyOutcome>,
-}
-
-#[derive(Clone, Copy)]
-struct FamilyOutcome {
-    is_ipv6: bool,
-    has_handshake: bool,
+    last_failure: Option<bool>,
 }
 
 impl FamilyHistory {
     fn new() -> Self {
-        Self { connections: LruCache::sparse(MAX_HOST_COUNT), last_outcome: None }
+        Self { failures: LruCache::sparse(MAX_HOST_COUNT), last_failure: None }
     }
 
     /// Returns whether to try IPv6 first, or `None` for the resolver's order.
     fn select_ipv6(&self, address: &str) -> Option<bool> {
-        let outcome = self.connections.peek(address).copied().or(self.last_outcome)?;
-        Some(outcome.is_ipv6 == outcome.has_handshake)
+        self.failures.peek(address).copied().or(self.last_failure).map(|is_ipv6| !is_ipv6)
     }
 
     fn record_connection(&mut self, address: &str, is_ipv6: bool) {
-        let outcome = FamilyOutcome { is_ipv6, has_handshake: false };
-        self.connections.put(address.to_owned(), outcome);
-        self.last_outcome = Some(outcome);
+        self.failures.put(address.to_owned(), is_ipv6);
+        self.last_failure = Some(is_ipv6);
     }
 
     fn record_handshake(&mut self, address: &str) {
-        if let Some(outcome) = self.connections.get_mut(address) {
-            outcome.has_handshake = true;
-            self.last_outcome = Some(*outcome);
+        if self.failures.pop(address).is_some() {
+            self.last_failure = None;
         }
     }
 }
@@ -196,9 +188,11 @@ mod tests {
         history.record_connection("a:1", true);
         assert_eq!(["a:1", "b:1"].map(|it| history.select_ipv6(it)), [Some(false); 2]);
         history.record_connection("a:1", false);
+        history.record_connection("b:1", true);
+        assert_eq!(["a:1", "b:1"].map(|it| history.select_ipv6(it)), [Some(true), Some(false)]);
         history.record_handshake("a:1");
-        history.record_connection("b:1", false);
-        assert_eq!(["a:1", "b:1"].map(|it| history.select_ipv6(it)), [Some(false), Some(true)]);
+        let selections = ["a:1", "b:1", "c:1"].map(|it| history.select_ipv6(it));
+        assert_eq!(selections, [None, Some(false), None]);
     }
 
     #[tokio::test]

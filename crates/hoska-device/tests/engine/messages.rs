@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::replica::{Replica, Request};
+use hoska_device::replica::{FIRST_DEMOTED_POSITION, Replica, Request};
 use hoska_wire::{Class, Envelope};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -184,7 +184,7 @@ fn bounded_number_of_acknowledgments_precedes_an_urgent_message() {
         alice.queue_draft(group, NewMessage { urgent: true, ..build_message("Evacuate") });
     }
     alice.export().into_iter().for_each(|envelope| bob.deliver(vec![envelope]));
-    let counts = [Class::Control, Class::Message]
-        .map(|class| bob.list_uploads(class, 0, 1000, usize::MAX).unwrap().len());
-    assert_eq!(counts, [32, 68]);
+    let counts = [0, FIRST_DEMOTED_POSITION]
+        .map(|after| bob.list_uploads(Class::Control, after, 1000, usize::MAX).unwrap().len());
+    assert_eq!([counts[0] - counts[1], counts[1]], [32, 68]);
 }

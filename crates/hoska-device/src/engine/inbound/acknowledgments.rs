@@ -68,8 +68,12 @@ impl Transaction<'_> {
                 ids.extend((!self.is_marked_late(id)?).then_some(id));
             }
             for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
+                let upload_number = self.memory.last_upload_number;
                 self.send_notice(&recipient, &Notice::Acknowledgment { group, ids: ids.to_vec() })?;
-                self.demote_last_notice()?;
+                // Nothing is queued for a recipient with an invalid key.
+                if self.memory.last_upload_number != upload_number {
+                    self.demote_last_notice()?;
+                }
             }
         }
         Ok(())

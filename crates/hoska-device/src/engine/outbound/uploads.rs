@@ -12,10 +12,11 @@ use crate::engine::store::damage::parse_intact;
 use crate::engine::store::decode;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
-use crate::replica::{Upload, UploadPosition, UploadReport};
+use crate::replica::{FIRST_DEMOTED_POSITION, Upload, UploadPosition, UploadReport};
 
 /// A position has the class above this many bits, so that each class is one range of the table.
 const NUMBER_BIT_COUNT: u32 = 56;
+const MAX_UPLOAD_NUMBER: u64 = FIRST_DEMOTED_POSITION - 1;
 /// This many acknowledgments take about two seconds of a 2G uplink.
 const MAX_PRIORITY_NOTICE_COUNT: usize = 32;
 const DAMAGED_UPLOAD: &str =
@@ -34,10 +35,11 @@ impl Transaction<'_> {
     pub fn load_upload_number(&mut self) -> Result<(), Error> {
         let update = "UPDATE uploads SET receipt_seconds = NULL WHERE receipt_seconds IS NOT NULL";
         self.gate.execute(update, [])?;
-        for class in Class::ALL {
+        for first in Class::ALL.map(get_first_position).into_iter().chain([FIRST_DEMOTED_POSITION])
+        {
             let number = self.gate.query_optional(
                 "SELECT position - ?1 FROM uploads WHERE position BETWEEN ?1 AND ?2 ORDER BY position DESC",
-                (get_first_position(class), get_last_position(class)),
+                (first, first | MAX_UPLOAD_NUMBER),
                 |row| row.get(0),
             )?;
             self.memory.last_upload_number =
@@ -86,13 +88,13 @@ impl Transaction<'_> {
         self.insert_upload(envelope, true, operation, is_group_event.then_some(envelope.topic()))
     }
 
-    /// Moves the notice that was just queued to the class of messages, if it would be among more than
+    /// Moves the notice that was just queued behind the urgent messages, if it would be among more than
     /// [`MAX_PRIORITY_NOTICE_COUNT`] control events that precede every urgent message.
     pub fn demote_last_notice(&mut self) -> Result<(), Error> {
         let update = "UPDATE uploads SET position = position + ?2 WHERE position = ?1 AND EXISTS
              (SELECT 1 FROM uploads WHERE position <= ?1 AND NOT has_receipts LIMIT 1 OFFSET ?3)";
         let position = get_first_position(Class::Control) | self.memory.last_upload_number;
-        let parameters = (position, get_first_position(Class::Message), MAX_PRIORITY_NOTICE_COUNT);
+        let parameters = (position, FIRST_DEMOTED_POSITION, MAX_PRIORITY_NOTICE_COUNT);
         Ok(self.gate.execute(update, parameters).map(drop)?)
     }
 
@@ -298,6 +300,6 @@ impl Transaction<'_> {
     fn allocate_position(&mut self, position: UploadPosition) -> UploadPosition {
         self.memory.last_upload_number += 1;
         self.memory.changes.has_new_uploads = true;
-        position >> NUMBER_BIT_COUNT << NUMBER_BIT_COUNT | self.memory.last_upload_number
+        (position & !MAX_UPLOAD_NUMBER) | self.memory.last_upload_number
     }
 }

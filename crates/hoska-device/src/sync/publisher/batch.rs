@@ -20,6 +20,8 @@ pub(super) enum Lane {
     Urgent,
     /// Control events and urgent messages from files and LAN peers.
     UrgentImport,
+    /// The acknowledgments that exceed their share of `Control`.
+    Acknowledgment,
     Message,
     /// Other events that relays have lost or never had, except chunks.
     Repair,
@@ -28,10 +30,11 @@ pub(super) enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Control,
         Self::Urgent,
         Self::UrgentImport,
+        Self::Acknowledgment,
         Self::Message,
         Self::Repair,
         Self::BulkRepair,
@@ -44,7 +47,9 @@ impl Lane {
             Self::UrgentImport => (Class::Control, Class::Urgent),
             Self::Repair => (Class::Control, Class::Message),
             Self::BulkRepair => (Class::Bulk, Class::Bulk),
-            Self::Control | Self::Urgent | Self::Message | Self::Bulk => return None,
+            Self::Control | Self::Urgent | Self::Acknowledgment | Self::Message | Self::Bulk => {
+                return None;
+            }
         };
         Some((first, Topic([0; 32]), 0)..=(last, Topic([u8::MAX; 32]), Epoch::MAX))
     }

@@ -31,13 +31,14 @@ use super::path::Route;
 use super::work_table::{Limits, WorkTable};
 use super::{ConnectionId, STORE_RETRY_DELAY, Time};
 use crate::Error;
-use crate::replica::{Replica, UploadPosition, UploadReport};
+use crate::replica::{FIRST_DEMOTED_POSITION, Replica, UploadPosition, UploadReport};
 
 const MAX_BATCH_COUNT: usize = 1024;
 /// The most unsaved bytes of one lane in memory. It is reached only while batches cannot be saved,
 /// such as with a single relay; the rest then waits in the store.
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
+const DEMOTED_CURSOR_INDEX: usize = Class::ALL.len();
 
 /// How far the upload queue of one class has been read.
 #[derive(Clone, Copy)]
@@ -48,8 +49,8 @@ struct QueueCursor {
 
 pub(super) struct Publisher {
     table: BatchTable,
-    /// Indexed by class.
-    cursors: [QueueCursor; 4],
+    /// Indexed by class, or by [`DEMOTED_CURSOR_INDEX`].
+    cursors: [QueueCursor; 5],
     repairs: BTreeMap<Bucket, Repair>,
     held_imports: HeldImports,
     late_receipts: LateReceipts,
@@ -95,7 +96,8 @@ impl Publisher {
     pub fn new(rng: StdRng) -> Self {
         Self {
             table: BatchTable::default(),
-            cursors: [QueueCursor { after: 0, has_more: true }; 4],
+            cursors: [0, 0, 0, 0, FIRST_DEMOTED_POSITION]
+                .map(|after| QueueCursor { after, has_more: true }),
             repairs: BTreeMap::new(),
             held_imports: HeldImports::default(),
             late_receipts: LateReceipts::default(),
@@ -256,7 +258,7 @@ impl Publisher {
     ) -> Result<bool, Error> {
         self.batch_length = max_length;
         let class = match lane {
-            Lane::Control => Class::Control,
+            Lane::Control | Lane::Acknowledgment => Class::Control,
             Lane::Urgent => Class::Urgent,
             Lane::Message => Class::Message,
             Lane::UrgentImport | Lane::Repair | Lane::BulkRepair => {
@@ -264,11 +266,16 @@ impl Publisher {
             }
             Lane::Bulk => Class::Bulk,
         };
-        let cursor = &mut self.cursors[class as usize];
+        let index =
+            if lane == Lane::Acknowledgment { DEMOTED_CURSOR_INDEX } else { class as usize };
+        let cursor = &mut self.cursors[index];
         if !cursor.has_more {
             return Ok(false);
         }
-        let uploads = replica.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
+        let mut uploads = replica.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
+        if lane == Lane::Control {
+            uploads.retain(|upload| upload.position < FIRST_DEMOTED_POSITION);
+        }
         cursor.has_more = !uploads.is_empty();
         cursor.after = uploads.last().map_or(cursor.after, |upload| upload.position);
         let mut topics = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
