@@ -1,6 +1,6 @@
 # A newer member cannot open a stale device's exclusion
 
-Rank 1. Status: fixed.
+Rank 1. Status: the leak is fixed; the wait that replaces it can be permanent.
 
 **Found by** an independent tester (a model) of histories. A connected admin added Carol while Bob's laptop was offline. The laptop's revocation, or the second of its removals, was saved, and Carol then sealed for the target.
 
@@ -44,3 +44,4 @@ The simulator counts an announced key as a dependency of a draft, so the draft's
 
 An independent tester (a model) of this fix showed the permanent wait for a whole group, after a handover and an exported leave (`membership/exported_leave_blocks_the_remaining_members`, an expected failure).
 The fix stays, because those members would otherwise seal for the leaver. Letting former members answer a key request with the control key was not tried.
+In 5 of 2,500 seeds with mishaps, a send or grant now stays queued. The two that were shrunk have this cause, and one needs only two admins who leave at once (`joiner-waits-after-both-admins-leave-3072002461`).
