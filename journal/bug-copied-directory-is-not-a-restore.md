@@ -19,6 +19,7 @@ Test: `restores::copy_over_the_own_files_does_not_seal_a_draft_that_was_cancelle
 Comparing only the oldest draft took an original with one wrong time for a copy, as an independent tester (a model) showed with `operator/upgrade_treats_the_original_as_a_copy`.
 Comparing later sends too fixed that script, but then one new draft on a copy hid it, and a cancelled draft was sent (`operator/used_copy_sends_a_cancelled_draft_after_the_upgrade`).
 Both stores have an early draft followed by later ones, so no rule separates them. The visible failure was chosen, and the first script fails again.
+By a review, a copy with a queued addition, no draft and a later send still counts as the original.
 Files that were overwritten in place keep their time of birth, and earlier releases left no marker, so that case equals a snapshot.
 That was first rejected because it rests on the clock. But a clock that was set back only fails drafts visibly and refuses a reset, while a missed copy sends cancelled text.
 Test: `fixtures_of_every_release_open_with_their_whole_content` opens each store as a copy and, with a later time in its draft, as the original.

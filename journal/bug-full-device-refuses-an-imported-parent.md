@@ -10,6 +10,7 @@ Found by an independent tester (a model) of recorded histories. The reply stayed
 
 That first put the whole thread into the commit of the control and urgent events. A tester (a model) of the fix showed that a thread of 2 MB then kept a removal out
 (`history/long_thread_blocks_urgent_imports_on_a_full_device`). Those events are now committed before any ancestor.
+That in turn dropped the parent of a reply that waits for its key, as a reviewer (a model) saw, so the selection now carries over (`full_store_keeps_the_parent_of_an_urgent_reply_whose_key_comes_later`).
 
 **Left.** An import is a stream, so a parent in an earlier batch is gone. Keeping refused batches would need the disk space that is missing, or unbounded memory. The import fails visibly.
 

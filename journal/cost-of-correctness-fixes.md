@@ -14,3 +14,18 @@ alternately, three times each, on an otherwise idle virtual machine with 32 AMD 
 | Saturated fan-out, thousands of deliveries per relay CPU-second | 809, 765, 809 | 735, 785, 724 | **9% lower**; ranges overlap |
 
 No difference was attributed to a single fix.
+
+## The later fixes
+
+The same method, with `442e8fd` against `dc83d4f`. Every check was clean. The fixes between `7f7239d` and `442e8fd` were not compared.
+
+| Measure | `442e8fd` | `dc83d4f` | Medians |
+|---|---|---|---|
+| Send-to-apply p99, ms | 13.1, 11.1, 10.5 | 11.3, 12.8, 10.4 | Ranges overlap |
+| Unblock, thousands of events/s | 114, 109, 92 | 88, 72, 113 | 19% lower; ranges overlap |
+| Catch-up, thousands of events/s | 99, 95, 100 | 96, 91, 95 | 3% lower; ranges overlap |
+| Device CPU per delivery, µs | 623, 616, 624 | 625, 646, 614 | Equal |
+| Device PSS p50, MiB | 3.3, 3.3, 3.3 | 3.4, 3.4, 3.4 | **3% more** |
+| Saturated fan-out, thousands of deliveries per relay CPU-second | 803, 761, 788 | 711, 698, 706 | **10% lower** |
+
+Against the figures of `f0017b5` above, which are from other runs, fan-out is 13% lower, and devices use 5% more CPU and 13% more memory.

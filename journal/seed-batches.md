@@ -72,3 +72,17 @@ Ten seeds were over 10 s late, and the worst 28.6 s. Eight had a single fault, a
 
 At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke another promise: [2057000149](bug-addition-loses-against-a-concurrent-removal.md), and
 3057001787, in which a device that its own reset has revived stays `device_pending`. The cause of the second was [a damaged key](bug-damaged-key-keeps-a-revived-device-pending.md).
+
+## At `442e8fd` and `212c7c0`
+
+A batch of 100,000 seeds at `442e8fd` was stopped after about 18,000 of the mishaps, because it slowed other tests. It showed that
+every read can fail on a full disk, and a [publish that is repeated whole](bug-oversized-publish-is-repeated-whole.md) came from an older seed.
+
+At `212c7c0`, 7 of 10,000 seeds broke a promise other than the ten seconds. In six, a send or a grant stays queued: 72001165, 3072000412, 3072001509, 3072001733,
+3072002349 and 3072002461. Two were shrunk, and [wait for an announced leave](bug-newer-member-misses-a-stale-exclusion.md). The seventh is [3072000071](bug-former-member-is-shown-as-dropped.md).
+
+| Late seed | Cause in its shrunk scenario; none is fixed |
+|---|---|
+| 64001344, 3070000360 | A device learns of its own revocation from a lookup and stops receiving. The checker counts only events that it can reach, so this is probably a gap of the checker. |
+| 3070009127 | A relay offers long events and withholds their fragments. The device accepts its further offers, and the fetch is hedged only after 9 s. |
+| 3057001978 | At 30 kbit/s, an event of 16 KB is still one frame of 4 s. It is delivered and fetched at once, and receipts wait behind both copies. |

@@ -290,3 +290,40 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 | `is_retained`, `has_unreachable_exclusion`, `recovery_without_a_lookup_…`, `full_store_stays_synced_…`, three stores in the migration script | Stricter |
 | The other removed or narrowed rows of the README | Each has a fix and a test or script that CI runs. |
 | Fixtures | Those of versions 1 to 3 are untouched, and those of version 4 were added once (`4a65b07`). Only version 5 was written again. |
+
+## Changes from `dbf1d72` to `dc83d4f`
+
+A model that wrote none of them read the changes to existing tests, checkers, scenarios and scripts, but not the content of the fixtures.
+It ran nothing, so the defects are not reproduced and the replacements are not compiled.
+
+### Weaker
+
+| Test | Change | Defect that it misses | Replacement |
+|---|---|---|---|
+| `stale_promotion_of_a_dropped_user_restores_its_absence` | Renamed; it now asserts that the messages are missing until a readmission | A dropped user loses its missed messages, and nobody is told (M12). The README's row has a †, but this test showed the bug. | Keep the new test. Add the old body as `should_panic`, and remove the †. |
+| `is_admitted`, in two scripts about a revoked credential | An `edge` counts only if there is also one 1 s later | A relay that serves the revoked device for under 1 s. O2 says that it refuses. The old check was wrong, but the new one is less strict. | Also queue a message on the revoked device before its start, and require that no relay stores it. |
+| `file_that_expires_while_connected_downloads_forever`, new (`5be513d`) | After 30 s without expiry it advances the clock an hour, and then waits the 60 s | Only set-up changes, but this is a change of timing after a failure. | Wait until each relay reports the directory, and then always advance the clock. |
+| `catching_up_home_saves_without_the_invitation`, `export_is_starved_by_new_drafts`, new | Listed as `racy` | Neither can fail CI. `0b7be2d` adds no other test, so its fix of lost messages is unguarded. | Add a core test that publishes through a restarted home before its first link, and requires no receipt from that home. Repeat the export until it fails, and list it in `failing`. |
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| `creator-returns-by-an-exported-revocation` returns to `open-violations` | Same seed and steps. The product has given up this case of M2, and K3 says so. |
+| `upgrade_treats_the_original_as_a_copy` is an open bug again | The script is unchanged, and the README lists it. CI lacks the earlier binary. |
+| `expire_thread` sets retention later in two tests | That keeps the joiner without the top of the thread. The old expected failure passes with its own set-up. |
+| `bounded_number_of_acknowledgments_…`, `family_changes_until_a_handshake_completes` | The counts are the same. The old assertion on families required the bug. Both fixes have scripts in `regressions`. |
+| The observer reads the status while a crash is pending | It discards that result, but a halted disk gets the checks of a recovery. An error that occurs only once there is missed, and seed 63001364 is not stored. |
+| `former_member_holds_later_events` leaves `failing` | A new Rust test covers it. |
+| `edited_draft_needs_consent_…` | Stricter |
+| `record_denied_events`, `encode_delivery` | Signatures only |
+| Fixtures | Only version 5 was written again, after a change of its schema. A store of version 5 from an earlier build lacks `unsynced_former_siblings`, so this holds only if none was distributed. |
+
+### The ten earlier replacements
+
+| State | Rows |
+|---|---|
+| Applied | `check_outboxes` and `check_grants_are_sealed`; the grant's effect; `removed_member_with_an_old_store_…`; K13; K47 |
+| Applied differently | `list_announced_keys` checks the signer, but when it is called and not at receipt. Hung relays have the test and a fix; the README lists the remaining 3.4 s, for which no expected failure was added. |
+| Partly applied | `regressions` has the script of the download, but not `unsaved_imports_stays_set_after_full_relays`. `corrupt_record` has the filter, but not the set-up or the assertion. |
+| Not applied | `check_not_marked` |

@@ -88,3 +88,26 @@ fn full_store_imports_urgent_messages_among_duplicates_without_an_error() {
     alice.send(group, NewMessage { urgent: true, ..build_message(&"x".repeat(MAX_TEXT_LENGTH)) });
     assert_eq!(bob.import(alice.export()).unwrap().accepted, 1);
 }
+
+#[test]
+fn full_store_keeps_the_parent_of_an_urgent_reply_whose_key_comes_later() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    bob.set_storage_limit(Some(0)).unwrap();
+    alice.remove(group, &mut carol);
+    let text = "x".repeat(MAX_TEXT_LENGTH);
+    let parent = alice.send_text(group, &text);
+    let reply = alice
+        .send(group, NewMessage { urgent: true, parent: Some(parent), ..build_message("reply") });
+    alice.send_text(group, &text);
+    let (control_events, messages) = alice
+        .export()
+        .into_iter()
+        .partition(|event| event.header().class == hoska_wire::Class::Control);
+    bob.import(messages).unwrap_err();
+    bob.import(control_events).unwrap();
+    while bob.has_pending_work() {
+        bob.run_pending_work().unwrap();
+    }
+    bob.get_message(group, reply).unwrap();
+}

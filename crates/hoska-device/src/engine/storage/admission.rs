@@ -58,7 +58,10 @@ impl Engine {
                     && (!has_urgent || envelope.header().class <= Class::Urgent)
             });
             commit(self, selected.collect(), Priority::Essential)?;
-            (essential, _) = self.select_essential(&envelopes)?;
+            // A reply that waits for its key does not wait for its parent yet.
+            essential =
+                envelopes.iter().map(Envelope::id).filter(|id| essential.contains(id)).collect();
+            essential.extend(self.select_essential(&envelopes)?.0);
         }
         Err(error)
     }
