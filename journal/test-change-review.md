@@ -327,3 +327,8 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 | Applied differently | `list_announced_keys` checks the signer, but when it is called and not at receipt. Hung relays have the test and a fix; the README lists the remaining 3.4 s, for which no expected failure was added. |
 | Partly applied | `regressions` has the script of the download, but not `unsaved_imports_stays_set_after_full_relays`. `corrupt_record` has the filter, but not the set-up or the assertion. |
 | Not applied | `check_not_marked` |
+
+## The browser test of a failed rename
+
+It failed once in CI, and in 4 of 36 repetitions. In all four, the rename was never queued: the device had gone offline before it used a relay, and
+then seals at once, as documented. The set-up now waits until it has joined. The assertions are the same. Nobody else has checked this change.

@@ -176,6 +176,8 @@ testEachScreen("a former admin discards its failed rename", async (fixture) => {
   const [amina, bao] = [await fixture.startDevice("Amina"), await fixture.startDevice("Bao")];
   const groupId = await amina.createGroup("Water", [bao]);
   const rolePath = `groups/${groupId}/members/${(await bao.getIdentity()).user_id}/role`;
+  // A device that has never used a relay seals a rename at once.
+  await waitUntil("Bao has joined", async () => (await bao.call("GET", "groups")).groups.length);
   await bao.restart({ isOffline: true });
   await amina.call("PUT", rolePath, { role: "admin" });
   await bao.importFrom(amina);
