@@ -332,3 +332,8 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 
 It failed once in CI, and in 4 of 36 repetitions. In all four, the rename was never queued: the device had gone offline before it used a relay, and
 then seals at once, as documented. The set-up now waits until it has joined. The assertions are the same. Nobody else has checked this change.
+
+## The limit of operator requests
+
+`unfinished_operator_requests_…` failed once in CI, because the 101st request was answered. It passed 72 repetitions under load. The inferred cause is that Nagle's algorithm
+held the signatures of the first 100. The test's sockets now disable it. The assertions are the same, and nobody else has checked this change.

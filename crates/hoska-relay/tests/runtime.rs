@@ -564,6 +564,8 @@ async fn unfinished_operator_requests_of_a_credential_are_limited_and_block_no_o
     let mut streams = Vec::new();
     for _ in 0..100 {
         let socket = TcpStream::connect(&relay.address).await.unwrap();
+        // Otherwise each signature waits for a delayed ACK, and the request below can overtake them all.
+        socket.set_nodelay(true).unwrap();
         let connection = TlsConnector::from(config.clone()).connect(tls::get_server_name(), socket);
         let mut stream = connection.await.unwrap();
         stream.write_all(&network.credential.signature.0).await.unwrap();
