@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 5] = [
+const MIGRATIONS: [&[&str]; 6] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -32,6 +32,7 @@ const MIGRATIONS: [&[&str]; 5] = [
         include_str!("schema/v5/standing.sql"),
         include_str!("schema/v5/storage.sql"),
     ],
+    &[include_str!("schema/v6/standing.sql")],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

@@ -1,0 +1,11 @@
+-- Version 6: standing.
+
+-- The control keys that devices have requested by notice, and that this one has not answered.
+CREATE TABLE key_requests (
+    topic      BLOB NOT NULL,
+    user       BLOB NOT NULL,
+    device     BLOB NOT NULL,
+    key_id     BLOB NOT NULL,
+    needs_sync INTEGER NOT NULL,  -- set from the notice until the group's next sync
+    UNIQUE (topic, device, key_id)
+) STRICT;
