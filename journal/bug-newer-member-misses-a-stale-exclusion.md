@@ -1,6 +1,6 @@
 # A newer member cannot open a stale device's exclusion
 
-Rank 1. Status: the leak is fixed; the wait that replaces it can be permanent.
+Rank 1. Status: the leak is fixed; the wait that replaces it is permanent if no holder of the key returns.
 
 **Found by** an independent tester (a model) of histories. A connected admin added Carol while Bob's laptop was offline. The laptop's revocation, or the second of its removals, was saved, and Carol then sealed for the target.
 
@@ -36,12 +36,31 @@ An announced revocation has its log, which is public anyway, and blocks nothing.
 | Naming the target, and omitting its wraps | Holders recompute a key's wraps from its view, and the target would be entitled to that key after a readmission. |
 | Blocking for a promotion alone | It excludes nobody. |
 
-**Cost.** Such a device waits until an earlier member connects or exports, and so do two joiners who could reach each other. If no holder of the key returns, only removing the signer or a successor group ends the wait (`open-violations/announced-key-has-no-holder-3062000393`). Each removal, leave, promotion and carried revocation has one more notice, which
+**Cost.** Such a device waits until an earlier member connects or exports, and so do two joiners who could reach each other. If no holder of the key returns, only removing the signer or a successor group ends the wait. Each removal, leave, promotion and carried revocation has one more notice, which
 every member downloads. Former members see which device has made it. A member can block the others with a false one until it is removed, as with the notices of K36. Earlier releases announce nothing.
 
 **Tests.** `mishaps/announcements.rs`. It replaces `joiners_of_a_stale_grant_exchange_messages_…`, which required a message that the removed user could read.
 The simulator counts an announced key as a dependency of a draft, so the draft's ten seconds start when a holder of that key is reachable.
 
-An independent tester (a model) of this fix showed the permanent wait for a whole group, after a handover and an exported leave (`membership/exported_leave_blocks_the_remaining_members`, an expected failure).
-The fix stays, because those members would otherwise seal for the leaver. Letting former members answer a key request with the control key was not tried.
-In 5 of 2,500 seeds with mishaps, a send or grant now stays queued. The two that were shrunk have this cause, and one needs only two admins who leave at once (`joiner-waits-after-both-admins-leave-3072002461`).
+## The holders have left
+
+**Found by** an independent tester (a model) of the announcements: after a handover and an exported leave, all remaining members waited for good (`membership/exported_leave_blocks_the_remaining_members`).
+The simulator showed it in 5 of 2,500 seeds with mishaps. One needs only two admins who leave at once.
+
+**Cause.** Only live members answer a broadcast, and a leaver shares its keys once, at its next sync. A branch that arrived after that had no holder who would open it.
+
+**Fix.** A blocked device with a queued send asks by notice, which waits in the recipient's inbox (`engine/outbound/key_requests.rs`). A former member then syncs once more and shares the control key.
+It cannot open a later removal of the requester, so it shares no secret. No event under or before a key that it has applied follows such a removal.
+
+| Rejected | Why |
+|---|---|
+| No wait for a leave | The leaver would read what is sealed after its leave was saved. |
+| The control key in the announcement | Whoever was removed before the leave could open it. |
+| Former members stay subscribed and answer broadcasts | They would download the group's control events for good, and both devices would have to be connected at once. |
+| Letting a junior admin remove the announcer | It changes which events are valid, and the unopened key may remove others too. |
+
+**Cost.** A blocked sender writes about 24 notices, once per announcement. A former member that is asked downloads the later control events, and holds those that it cannot open until they expire.
+
+**What remains.** If no holder returns, the key may remove any member, and each of those histories gives the device the same bytes. It waits, and the reason of each queued send names a successor group as the response.
+
+**Tests.** `former_member_…` and `file_of_a_former_member_ends_the_wait` in `mishaps/announcements.rs`; the scenarios `announced-key-has-no-holder-3062000393` and `joiner-waits-after-both-admins-leave-3072002461`.

@@ -93,6 +93,15 @@ pub enum Notice {
     LinkRefusal,
     /// In a group's inbox: a control event that concerns members whom the sender does not know.
     Announcement(Announcement),
+    /// The sender cannot open announced keys, and no connected member has answered it.
+    KeyRequest {
+        /// The group.
+        group: Topic,
+        /// The sender's user.
+        user: UserId,
+        /// At most [`crate::MAX_REQUESTED_IDS`] key events.
+        key_ids: Vec<EventId>,
+    },
 }
 
 /// A member's view of a former member, who cannot open the events that decide its state.
@@ -284,6 +293,7 @@ pub fn open_notice(
         | Notice::Withdrawal { .. }
         | Notice::Confirmation(_)
         | Notice::LinkRefusal
+        | Notice::KeyRequest { .. }
         | Notice::Announcement(_)
         | Notice::Removal(_) => {}
     }

@@ -8,6 +8,7 @@ use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLo
 use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
+use super::outbound::BROADCAST_ATTEMPT_COUNT;
 use super::transaction::{Facet, Transaction};
 use crate::Error;
 use crate::replica::Request;
@@ -103,6 +104,12 @@ impl Transaction<'_> {
                         payload: request.encode().into(),
                     }),
                 );
+            }
+            if kind == RequestKind::Keys
+                && request_count + 1 == BROADCAST_ATTEMPT_COUNT
+                && self.has_outbox_entries(topic)?
+            {
+                self.memory.groups_with_work.insert(topic);
             }
             // A relay can drop or corrupt a wrap unnoticed, so another copy may have the key.
             if kind == RequestKind::LostEvents || request_count < RELAY_ATTEMPT_COUNT {

@@ -409,7 +409,8 @@ impl Transaction<'_> {
         }
         open_topics.extend(read_topics("SELECT topic FROM groups WHERE is_pending")?);
         let watched_topics = read_topics(
-            "SELECT topic FROM groups WHERE is_dropped UNION SELECT topic FROM unsynced_leaves",
+            "SELECT topic FROM groups WHERE is_dropped UNION SELECT topic FROM unsynced_leaves
+             UNION SELECT topic FROM key_requests WHERE needs_sync",
         )?;
         for (topic, Standing { first_epoch, last_epoch }) in self.list_standings()? {
             let (mode, last_epoch) = match last_epoch {

@@ -97,6 +97,15 @@ impl Group {
         self.ledger.count_removals(user)
     }
 
+    /// Lists the current and former members: those with the latest removal or leave first, then admins.
+    pub fn list_users_by_last_removal(&self) -> Vec<UserId> {
+        let mut users = Vec::from_iter(self.iter_granted_users());
+        users.sort_by_cached_key(|&user| {
+            std::cmp::Reverse((self.ledger.find_last_removal(user), self.is_admin(user)))
+        });
+        users
+    }
+
     /// Lists the members of `key` as whose device `device` can have got its secret: in a wrap, or in a
     /// share after a link that the key's view lacks. Further events never shorten the list.
     pub fn list_device_owners(&self, key: &KeyView, device: DeviceId) -> Vec<UserId> {

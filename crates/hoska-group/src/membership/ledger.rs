@@ -186,6 +186,12 @@ impl Ledger {
         self.users.keys().copied()
     }
 
+    /// Returns the position of the last applied removal or leave of `user` among the changes.
+    pub(crate) fn find_last_removal(&self, user: UserId) -> Option<usize> {
+        let removals = self.get_record(user).removals.iter();
+        removals.filter(|removal| !removal.is_demotion).map(|removal| removal.change).max()
+    }
+
     /// Returns the users of whom some log has a revocation or reset.
     pub(crate) fn collect_revoking_users(&self) -> BTreeSet<UserId> {
         let logs = self.users.values().map(|record| &record.logs).chain(self.former_logs.values());

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use hoska_gate::State;
 use hoska_group::{
-    Announcement, AnnouncementKind, Author, ControlEvent, DeviceId, Group, UserId, View,
+    Announcement, AnnouncementKind, Author, ControlEvent, DeviceId, Group, UserId, UserLog, View,
 };
 use hoska_wire::{Envelope, EventId, Topic};
 
@@ -19,12 +19,12 @@ const PROMOTION: u8 = AnnouncementKind::Promotion as u8;
 const UNCHECKED_GRANT: u8 = AnnouncementKind::UncheckedGrant as u8;
 
 /// A row of `announcements`.
-struct StoredAnnouncement {
-    id: EventId,
+pub struct StoredAnnouncement {
+    pub id: EventId,
     kind: u8,
     /// The sending device, and the user of the announced log.
-    sender: Author,
-    notice_id: EventId,
+    pub sender: Author,
+    pub notice_id: EventId,
 }
 
 impl Transaction<'_> {
@@ -108,8 +108,7 @@ impl Transaction<'_> {
     /// grants. Both bind what this device seals next.
     pub(super) fn apply_announcements(&mut self, group: &Group) -> Result<(), Error> {
         for StoredAnnouncement { notice_id, .. } in self.list_unopened_announcements(group.id())? {
-            if let Some(envelope) = self.find_envelope(notice_id)?
-                && let Some((_, Announcement { log, .. })) = group.open_announcement(&envelope)
+            if let Some(log) = self.find_announced_log(group, notice_id)?
                 && group.lacks_log_entries(&log)
                 && log.verify().is_ok()
                 && !log.is_unsupported()
@@ -130,21 +129,44 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the members who have announced an exclusion that this device cannot open. The word of an
-    /// unknown device counts beside a member's announcement of an unknown admin.
+    /// Returns the log in the stored announcement `notice_id`, without verifying it.
+    pub fn find_announced_log(
+        &mut self,
+        group: &Group,
+        notice_id: EventId,
+    ) -> Result<Option<UserLog>, Error> {
+        let envelope = self.find_envelope(notice_id)?;
+        Ok(envelope.and_then(|it| group.open_announcement(&it)).map(|(_, body)| body.log))
+    }
+
+    /// Lists the members whose announcements block this device.
     pub(super) fn list_announcing_users(&mut self, topic: Topic) -> Result<Vec<UserId>, Error> {
-        let (mut excluders, mut promoters) = (BTreeSet::new(), BTreeSet::new());
-        let mut has_unknown_excluder = false;
-        for StoredAnnouncement { kind, sender, .. } in self.list_unopened_announcements(topic)? {
-            match (kind, self.is_excluded(topic, sender)?) {
-                (EXCLUSION, true) => has_unknown_excluder = true,
-                (EXCLUSION, false) => _ = excluders.insert(sender.user),
-                (PROMOTION, false) => _ = promoters.insert(sender.user),
+        let mut users = BTreeSet::new();
+        for StoredAnnouncement { sender, .. } in self.list_blocking_announcements(topic)? {
+            users.extend((!self.is_excluded(topic, sender)?).then_some(sender.user));
+        }
+        Ok(users.into_iter().collect())
+    }
+
+    /// Lists the members' announcements of exclusions that this device cannot open. The word of an
+    /// unknown device counts beside a member's announcement of an unknown admin, and both are listed then.
+    pub fn list_blocking_announcements(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Vec<StoredAnnouncement>, Error> {
+        let [mut blocking, mut promotions, mut unknown_exclusions] = [const { Vec::new() }; 3];
+        for announcement in self.list_unopened_announcements(topic)? {
+            match (announcement.kind, self.is_excluded(topic, announcement.sender)?) {
+                (EXCLUSION, true) => unknown_exclusions.push(announcement),
+                (EXCLUSION, false) => blocking.push(announcement),
+                (PROMOTION, false) => promotions.push(announcement),
                 _ => {}
             }
         }
-        excluders.extend(promoters.into_iter().filter(|_| has_unknown_excluder));
-        Ok(excluders.into_iter().collect())
+        if !promotions.is_empty() && !unknown_exclusions.is_empty() {
+            blocking.extend(promotions.into_iter().chain(unknown_exclusions));
+        }
+        Ok(blocking)
     }
 
     /// Lists the applied grants that their authors have announced as unchecked.

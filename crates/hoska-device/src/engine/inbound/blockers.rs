@@ -34,8 +34,8 @@ impl Blocker {
             Self::Pending => Membership::DevicePending.describe(),
             Self::Unsupported => "the group needs a later release of Hoska",
             Self::UnopenedExclusion => {
-                "someone has left or was removed, and this device cannot tell who until another \
-                 member connects"
+                "someone has left or was removed, and this device cannot tell who until an earlier \
+                 or former member connects; if none will, start a successor group"
             }
         }
     }

@@ -44,7 +44,8 @@ impl Transaction<'_> {
     fn is_beyond_membership(&self, key: &Envelope) -> Result<bool, Error> {
         let query = "SELECT 1 FROM groups
                      WHERE topic = ? AND last_epoch < ? AND NOT is_pending AND NOT is_dropped
-                     AND topic NOT IN (SELECT topic FROM invitations UNION ALL SELECT topic FROM unsynced_leaves)";
+                     AND topic NOT IN (SELECT topic FROM invitations UNION ALL SELECT topic FROM unsynced_leaves
+                                       UNION ALL SELECT topic FROM key_requests WHERE needs_sync)";
         Ok(self.gate.has_row(query, (key.topic().0, key.header().epoch))?
             && !self.memory.is_revoked())
     }

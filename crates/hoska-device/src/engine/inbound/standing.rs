@@ -139,6 +139,7 @@ impl Transaction<'_> {
         self.store_properties(group)?;
         self.reevaluate_restored_messages(group)?;
         self.review_failed_drafts(group)?;
+        self.resume_key_requests(group)?;
         if is_live {
             self.schedule_log_delivery(group)?;
             self.schedule_merge(group)?;

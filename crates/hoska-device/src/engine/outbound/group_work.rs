@@ -74,6 +74,7 @@ impl Transaction<'_> {
         }
         self.restore_due_absences(topic)?;
         self.share_requested_keys(topic)?;
+        self.answer_key_requests(topic)?;
         self.invite_unconfirmed_users(topic)?;
         self.announce_unchecked_grants(topic)?;
         // An export merges only the branches that this device has, so it releases none.
@@ -81,8 +82,12 @@ impl Transaction<'_> {
             self.release_invitations(topic)?;
         }
         self.review_restored_drafts(topic)?;
-        if self.find_blocker(topic)?.is_none() {
-            self.seal_outbox(topic)?;
+        match self.find_blocker(topic)? {
+            None => self.seal_outbox(topic)?,
+            Some(Blocker::UnopenedExclusion) if self.has_outbox_entries(topic)? => {
+                self.request_announced_keys(topic)?;
+            }
+            Some(_) => {}
         }
         if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
             self.memory.groups_with_work.remove(&topic);
@@ -100,7 +105,8 @@ impl Transaction<'_> {
              OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done
                                                   UNION SELECT topic FROM own_grants WHERE is_removed
                                                   UNION SELECT topic FROM queued_demotions))
-             OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)"
+             OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)
+             OR topic IN (SELECT topic FROM key_requests WHERE needs_sync)"
         );
         self.memory
             .groups_with_work

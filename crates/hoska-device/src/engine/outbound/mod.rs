@@ -9,6 +9,7 @@ mod drafts;
 mod drop_notices;
 mod group_work;
 mod invitations;
+mod key_requests;
 mod membership;
 mod own_additions;
 mod queued_changes;
@@ -27,3 +28,4 @@ mod uploads;
 
 pub use admission::Admission;
 pub use drafts::{Draft, check_file, check_message};
+pub use key_requests::BROADCAST_ATTEMPT_COUNT;

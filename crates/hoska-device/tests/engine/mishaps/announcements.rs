@@ -158,6 +158,69 @@ fn file_of_any_earlier_member_ends_the_wait() {
     assert_eq!(frank.get_texts(group), ["secret"]);
 }
 
+/// Returns a group, a member whose draft waits for the key of an exported leave, the two former members
+/// who can open that key, and the user who was removed before it.
+fn block_last_member(relay: &mut Relay) -> (GroupId, Peer, [Peer; 2], Peer) {
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let mut carol = Peer::create_user("carol");
+    add_member(relay, group, &mut alice, &mut carol, Role::Admin);
+    leave_group(&mut alice, group);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    bob.remove(group, &mut mallory);
+    leave_group(&mut bob, group);
+    upload_export(relay, &mut bob);
+    relay.connect(&mut [&mut carol]);
+    carol.queue_draft(group, build_message("secret"));
+    assert_eq!(carol.get_group(group).unwrap().blocked_by, [bob.get_user_id()]);
+    (group, carol, [alice, bob], mallory)
+}
+
+#[test]
+fn former_member_that_connects_later_ends_the_wait() {
+    for holder_index in 0..2 {
+        let relay = &mut Relay::default();
+        let (group, mut carol, mut leavers, mallory) = block_last_member(relay);
+        relay.connect(&mut [&mut carol]);
+        let event_count = relay.envelopes.len();
+        let mut carol = carol.restart("restarted");
+        relay.connect(&mut [&mut carol]);
+        assert_eq!(relay.envelopes.len(), event_count, "the request is repeated");
+
+        relay.connect(&mut [&mut leavers[holder_index]]);
+        relay.connect(&mut [&mut carol]);
+        assert_eq!(carol.get_texts(group), ["secret"]);
+        for mut former_member in leavers.into_iter().chain([mallory]) {
+            former_member.deliver(relay.envelopes.clone());
+            assert_eq!(former_member.get_texts(group), NO_TEXTS);
+        }
+    }
+}
+
+#[test]
+fn file_of_a_former_member_ends_the_wait() {
+    let (group, mut carol, [mut alice, _], _) = block_last_member(&mut Relay::default());
+    alice.pull(&mut carol);
+    carol.pull(&mut alice.restart("restarted"));
+    carol.export();
+    assert_eq!(carol.get_texts(group), ["secret"]);
+}
+
+#[test]
+fn former_member_shares_no_key_with_a_removed_user() {
+    let relay = &mut Relay::default();
+    let (group, mut carol, [mut alice, _], mut mallory) = block_last_member(relay);
+    let keys = relay.envelopes.iter().filter(|envelope| envelope.key_seal().is_some());
+    let key_ids = Vec::from_iter(keys.map(hoska_wire::Envelope::id));
+    for user in [mallory.get_user_id(), carol.get_user_id()] {
+        let request = hoska_group::Notice::KeyRequest { group, user, key_ids: key_ids.clone() };
+        relay.store(mallory.seal_notice(&mut alice, &request));
+        relay.connect(&mut [&mut alice]);
+    }
+    assert_eq!(alice.get_member_names(group), ["carol"]);
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_member_names(group), ["bob", "carol"]);
+}
+
 #[test]
 fn saved_revocation_binds_the_joiner_of_an_exported_grant() {
     let relay = &mut Relay::default();

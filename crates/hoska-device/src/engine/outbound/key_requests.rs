@@ -1,0 +1,177 @@
+//! Requests by notice for announced keys. A broadcast reaches only connected members, and every holder
+//! of such a key may have left. See `journal/bug-newer-member-misses-a-stale-exclusion.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_group::{
+    Author, DeviceId, Group, LinkedDevice, MAX_REQUESTED_IDS, Notice, Request, RequestKind,
+    SyncProgress, UserId, UserLog,
+};
+use hoska_wire::{EventId, Topic};
+
+use crate::Error;
+use crate::engine::transaction::{Facet, Transaction};
+
+/// A device with relays sends notices after this many unanswered broadcasts.
+pub const BROADCAST_ATTEMPT_COUNT: u32 = 4;
+const MAX_RECIPIENT_COUNT: usize = 24;
+/// Anyone can send a request, so only the newest requested keys are kept.
+const MAX_STORED_KEY_COUNT: usize = 4096;
+
+impl Transaction<'_> {
+    /// Requests the announced keys that block the outbox of `topic`, once from each likely holder.
+    pub(super) fn request_announced_keys(&mut self, topic: Topic) -> Result<(), Error> {
+        let group = self.get_joined_group(topic)?;
+        let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
+        let (mut announcements, mut logs) = (Vec::new(), Vec::new());
+        for announcement in self.list_blocking_announcements(topic)? {
+            let request_count = self.gate.query_optional(
+                "SELECT request_count FROM gate_conditions WHERE id = ? AND facet = ?",
+                (announcement.id.0, Facet::CONTROL_KEY),
+                |row| row.get::<_, u32>(0),
+            )?;
+            if announcements.len() < MAX_REQUESTED_IDS
+                && (!has_relays || request_count.is_none_or(|it| it >= BROADCAST_ATTEMPT_COUNT))
+            {
+                let log = self.find_announced_log(&group, announcement.notice_id)?;
+                logs.extend(log.filter(|log| log.verify().is_ok()));
+                logs.extend(group.get_user_log(announcement.sender.user));
+                announcements.push(announcement);
+            }
+        }
+        if announcements.is_empty() {
+            return Ok(());
+        }
+        let user = self.get_user_id()?;
+        for device in self.list_likely_holders(&group, logs)? {
+            let mut key_ids = Vec::new();
+            for announcement in &announcements {
+                let insert = "INSERT OR IGNORE INTO notified_devices VALUES (?, ?)";
+                if self.gate.execute(insert, (device.id.0, announcement.notice_id.0))? > 0 {
+                    key_ids.push(announcement.id);
+                }
+            }
+            if !key_ids.is_empty() {
+                self.send_notice(
+                    &device.keys,
+                    &Notice::KeyRequest { group: topic, user, key_ids },
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the live devices of `announcer_logs`, then of the latest former members, then of members.
+    fn list_likely_holders(
+        &self,
+        group: &Group,
+        announcer_logs: Vec<UserLog>,
+    ) -> Result<Vec<LinkedDevice>, Error> {
+        let (mut ids, mut devices) = (BTreeSet::from([self.memory.secrets.id()]), Vec::new());
+        let users = group.list_users_by_last_removal().into_iter();
+        for log in announcer_logs.into_iter().chain(users.filter_map(|it| group.get_user_log(it))) {
+            let known_log = self.find_known_log(log.user_id())?;
+            let log = known_log.map(|known| log.to_union(&known)).unwrap_or(log);
+            devices.extend(log.iter_live_devices().filter(|device| ids.insert(device.id)));
+            if devices.len() >= MAX_RECIPIENT_COUNT {
+                break;
+            }
+        }
+        Ok(devices)
+    }
+
+    /// Handles a [`Notice::KeyRequest`], which can arrive before the events of its group.
+    pub fn record_key_request(
+        &mut self,
+        topic: Topic,
+        requester: Author,
+        key_ids: &[EventId],
+    ) -> Result<(), Error> {
+        for id in key_ids.iter().take(MAX_REQUESTED_IDS) {
+            let row = (topic.0, requester.user.0, requester.device.0, id.0);
+            self.gate.execute("REPLACE INTO key_requests VALUES (?, ?, ?, ?, 0)", row)?;
+        }
+        let delete =
+            "DELETE FROM key_requests WHERE rowid <= (SELECT max(rowid) FROM key_requests) - ?";
+        self.gate.execute(delete, [MAX_STORED_KEY_COUNT])?;
+        self.find_standing(topic)?.map_or(Ok(()), |_| self.schedule_key_answers(topic))
+    }
+
+    /// Schedules the stored requests that a change of `group` has made answerable.
+    pub fn resume_key_requests(&mut self, group: &Group) -> Result<(), Error> {
+        let query = "SELECT 1 FROM key_requests WHERE topic = ? AND NOT needs_sync";
+        if self.gate.has_row(query, [group.id().0])?
+            && !self.list_answerable_requests(group)?.is_empty()
+        {
+            self.schedule_key_answers(group.id())?;
+        }
+        Ok(())
+    }
+
+    /// A former member subscribes to `topic` until its next sync, which fetches the requested keys.
+    fn schedule_key_answers(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = "UPDATE key_requests SET needs_sync = 1 WHERE topic = ?";
+        if self.gate.execute(update, [topic.0])? > 0 {
+            self.memory.groups_with_work.insert(topic);
+            if !self.is_live_in(topic)? {
+                self.memory.changes.has_new_interests = true;
+                self.request_fresh_sync(topic);
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the stored requests for keys of `topic`, at a sync or an export. A former member cannot
+    /// open later removals, so an answer has no secret. A control key opens no event that follows one.
+    pub(super) fn answer_key_requests(&mut self, topic: Topic) -> Result<(), Error> {
+        let query = "SELECT 1 FROM key_requests WHERE topic = ? AND needs_sync";
+        if !self.gate.has_row(query, [topic.0])? {
+            return Ok(());
+        }
+        let group = self.get_joined_group(topic)?;
+        for request in self.list_answerable_requests(&group)? {
+            let requester = request.requester;
+            for id in &request.ids {
+                let delete =
+                    "DELETE FROM key_requests WHERE topic = ? AND device = ? AND key_id = ?";
+                self.gate.execute(delete, (topic.0, requester.device.0, id.0))?;
+            }
+            self.report_removal_to_requester(&group, &request)?;
+            if !self.is_excluded(topic, requester)?
+                && let Some((keys, notices)) = group.share_keys(requester, &request.ids, |_| None)
+            {
+                notices.iter().try_for_each(|notice| self.send_notice(&keys, notice))?;
+            }
+        }
+        if self.memory.is_synced(topic) {
+            self.gate
+                .execute("UPDATE key_requests SET needs_sync = 0 WHERE topic = ?", [topic.0])?;
+        }
+        self.memory.changes.has_new_interests |= !self.is_live_in(topic)?;
+        Ok(())
+    }
+
+    /// Lists the stored requests for applied keys of `group`, by live devices and by removed users.
+    fn list_answerable_requests(&self, group: &Group) -> Result<Vec<Request>, Error> {
+        let query = "SELECT user, device, key_id FROM key_requests WHERE topic = ?";
+        let mut key_ids = BTreeMap::<Author, Vec<EventId>>::new();
+        for (user, device, id) in self.gate.query_all(query, [group.id().0], |it| it.try_into())? {
+            if group.contains(EventId(id)) {
+                let requester = Author { user: UserId(user), device: DeviceId(device) };
+                key_ids.entry(requester).or_default().push(EventId(id));
+            }
+        }
+        key_ids.retain(|&requester, _| {
+            group.is_live(requester)
+                || group.build_removal_report(requester.user).is_some_and(|it| !it.is_void)
+        });
+        let to_request = |(requester, ids)| Request {
+            kind: RequestKind::Keys,
+            requester,
+            attempt: 0,
+            ids,
+            introduction: Vec::new(),
+        };
+        Ok(key_ids.into_iter().map(to_request).collect())
+    }
+}
