@@ -4,14 +4,30 @@ use hoska_wire::EventId;
 
 use super::Group;
 use crate::control::Role;
-use crate::identity::{Contact, UserId};
+use crate::identity::{Contact, UserId, UserLog};
 use crate::membership::Evaluation;
 
 impl Group {
     /// Returns true if `user` is the creator and must leave: its stale revocation has undone a removal
-    /// of it that was saved first.
-    pub fn has_evaded_removal(&self, user: UserId) -> bool {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).has_evaded_removal(user)
+    /// of it that was saved first. `unsaved_ids` are the events that relays lacked at its device's sync.
+    pub fn has_evaded_removal(&self, user: UserId, unsaved_ids: &[EventId]) -> bool {
+        Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+            .has_evaded_removal(user, unsaved_ids)
+    }
+
+    /// Returns true if a revocation by `user` on this view can lead to [`Self::has_evaded_removal`].
+    pub fn can_evade_removal(&self, user: UserId) -> bool {
+        let mut members = self.get_current_view().members.iter();
+        user == self.ledger.get_creator()
+            && members.any(|it| it.user != user && it.role == Role::Admin)
+    }
+
+    /// Returns true if leaves by live devices of `log` have ended that user's grant in each of `grant_ids`.
+    /// Only an entry of `log` can make such a leave void.
+    pub fn are_ended_by_leaves(&self, log: &UserLog, grant_ids: &[EventId]) -> bool {
+        let changes = self.collect_changes();
+        let evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        grant_ids.iter().all(|&id| evaluation.is_ended_by_leave(log, id))
     }
 
     /// Lists the former members whose removal or leave stands by a ratification, each with that event.

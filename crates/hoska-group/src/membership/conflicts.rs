@@ -3,15 +3,16 @@
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::ChangeIndex;
+use super::ledger::{Change, ChangeIndex};
 use super::objection::Origin;
 use crate::control::Role;
-use crate::identity::UserId;
+use crate::identity::{UserId, UserLog};
 
 impl Evaluation<'_> {
     /// Returns true if `user` is the creator, and a member only because it has disowned the demotion
-    /// on which another admin's removal of it relies, although both events stand.
-    pub(crate) fn has_evaded_removal(&mut self, user: UserId) -> bool {
+    /// on which another admin's removal of it relies, although both events stand and were saved first.
+    /// Each disowning change must be or follow one of `unsaved_ids`.
+    pub(crate) fn has_evaded_removal(&mut self, user: UserId, unsaved_ids: &[EventId]) -> bool {
         let (ledger, past) = (self.ledger, self.past);
         if user != ledger.get_creator() || self.list_live_grants(user).is_empty() {
             return false;
@@ -20,19 +21,42 @@ impl Evaluation<'_> {
         let removals = record.removals.iter().filter(|removal| past.contains(removal.change));
         let (resignations, removals): (Vec<_>, Vec<_>) =
             removals.partition(|removal| ledger.changes[removal.change].author.user == user);
+        let unsaved = unsaved_ids.iter().filter_map(|id| ledger.change_indices.get(id));
+        let get_generation =
+            |change: ChangeIndex| ledger.compute_generation(user, &ledger.changes[change].past);
         removals.iter().filter(|removal| !removal.is_demotion).any(|removal| {
-            // An admin whom the revoking device has not known can be the accomplice of a thief.
-            let authority = ledger.changes[removal.change].authority;
-            let knows_remover =
-                |disowner| authority.is_some_and(|it| ledger.precedes(it, disowner));
+            // An admin whom the revoking device has not known, or has excluded, can be a thief's accomplice.
+            let Change { author, authority, .. } = ledger.changes[removal.change];
+            let is_remover_excluded = ledger.get_record(author.user).removals.iter().any(|it| {
+                ledger.changes[it.change].author.user == user
+                    && !ledger.precedes(it.change, removal.change)
+            });
+            // A reset prevails over whatever a stolen device has done concurrently.
+            let is_overruled = |resignation, disowner| {
+                authority.is_some_and(|it| ledger.precedes(it, disowner))
+                    && unsaved.clone().any(|&it| ledger.precedes(it, disowner))
+                    && get_generation(disowner) <= get_generation(resignation)
+            };
             self.iter_grants(user).all(|grant| !ledger.precedes(removal.change, grant.change))
                 && !self.is_void(removal.change)
-                && self.find_admin_grant(ledger.changes[removal.change].author.user).is_some()
+                && !is_remover_excluded
                 && resignations.iter().any(|resignation| {
                     ledger.precedes(resignation.change, removal.change)
-                        && ledger.iter_disowners(resignation.change, past).all(knows_remover)
+                        && ledger
+                            .iter_disowners(resignation.change, past)
+                            .all(|it| is_overruled(resignation.change, it))
                         && self.is_resignation_accepted(resignation.change)
                 })
+        })
+    }
+
+    /// Returns true if a leave by a device that is live in `log` ends that user's grant in the event `id`.
+    pub(crate) fn is_ended_by_leave(&self, log: &UserLog, id: EventId) -> bool {
+        let (ledger, user) = (self.ledger, log.user_id());
+        ledger.change_indices.get(&id).is_some_and(|&grant| {
+            let mut authors =
+                self.iter_ending_removals(user, grant).map(|it| ledger.changes[it.change].author);
+            authors.any(|author| author.user == user && log.is_live(author.device))
         })
     }
 

@@ -56,7 +56,11 @@ impl Transaction<'_> {
         let (view, mut latest, mut remover) = (group.get_current_view(), None, None);
         for (device, bytes) in rows {
             let report: RemovalReport = decode(&bytes)?;
-            if !group.supersedes_report(own.user, &report)
+            // A sender on a stale branch can have more changes, and still lack the user's leave.
+            let lacks_leave = report.is_void
+                && group.are_ended_by_leaves(&self.get_signer()?.contact.log, &report.grants);
+            if !lacks_leave
+                && !group.supersedes_report(own.user, &report)
                 && let Some(sender) =
                     view.iter_roster().find(|it| it.author.device == DeviceId(device))
                 && !self.is_excluded_sibling(sender.author)

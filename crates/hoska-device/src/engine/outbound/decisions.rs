@@ -18,7 +18,6 @@ pub(super) fn has_pending_decision(group: &Group, user: UserId) -> bool {
     !group.list_decisions(user, SyncProgress::Messages, &[]).is_empty()
         || group.is_successor(user)
         || group.has_exclusions_to_repeat(user)
-        || group.has_evaded_removal(user)
 }
 
 impl Transaction<'_> {
@@ -42,7 +41,8 @@ impl Transaction<'_> {
             self.start_local_review(topic)?;
         }
         // Nobody outranks the creator, so it repeats its own removal.
-        if self.get_joined_group(topic)?.has_evaded_removal(user) {
+        let unsaved_ids = self.list_released_ids(topic)?;
+        if self.get_joined_group(topic)?.has_evaded_removal(user, &unsaved_ids) {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.leave_unsynced(local, None, rng))?;
             self.track_leave(topic)?;

@@ -16,18 +16,31 @@ use crate::replica::LookupOutcome;
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
-        self.send_unsynced_revocations(topic)?;
+        let is_withheld = self.send_unsynced_revocations(topic)?
+            && self.get_joined_group(topic)?.can_evade_removal(self.get_user_id()?)
+            && self.has_review(topic)?;
         let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
         let (logs, distrusted) =
             (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
         let options =
             KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
-        self.author_events(topic, |group, local, rng| group.rotate_key(local, options, rng))
+        let signer = self.get_signer()?;
+        let authored = self.get_joined_group(topic)?.rotate_key(
+            signer.as_local(),
+            options,
+            &mut self.memory.environment.rng,
+        )?;
+        if !is_withheld {
+            return self.submit(authored);
+        }
+        // The next sync shows whether a removal of the creator was saved before this key.
+        authored.events.iter().try_for_each(|event| self.withhold_event(event))?;
+        self.submit_events(authored, true)
     }
 
     /// Sends the user's log to the group's inbox if a key will carry its revocations without a sync.
-    /// Members that this device does not know get no wrap for that key.
-    fn send_unsynced_revocations(&mut self, topic: Topic) -> Result<(), Error> {
+    /// Members that this device does not know get no wrap for that key. Returns true in that case.
+    fn send_unsynced_revocations(&mut self, topic: Topic) -> Result<bool, Error> {
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         let log = &signer.contact.log;
         if log.has_revocation_outside(group.get_user_log(log.user_id()).as_ref())
@@ -37,8 +50,9 @@ impl Transaction<'_> {
         {
             let notice = inbox.seal_log(&signer.secrets, log, &mut self.memory.environment.rng)?;
             self.submit_notice(&notice)?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Rotates if this device knows of a link or revocation that the group lacks. Call it before

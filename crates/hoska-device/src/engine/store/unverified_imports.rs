@@ -2,6 +2,7 @@
 //!
 //! A grant among them stands only if relays had it. So until the group is synced, the device acts
 //! towards relays as if it lacked these events: it downloads those that they have, and uploads none.
+//! A creator learns in the same way whether a courier has saved its exported revocation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,12 +32,24 @@ impl Transaction<'_> {
         for envelope in envelopes.iter().filter(|envelope| is_control_event(envelope)) {
             let (id, topic) = (envelope.id(), envelope.topic());
             if topics.contains(&topic) && self.gate.get_state(id)?.is_none() {
-                let insert = "INSERT OR IGNORE INTO unverified_imports VALUES (?, ?, ?, 1)";
-                self.gate.execute(insert, (id.0, topic.0, envelope.header().epoch))?;
-                self.memory.groups_with_work.insert(topic);
+                self.withhold_event(envelope)?;
             }
         }
         Ok(())
+    }
+
+    /// Hides the control event `envelope` from relays until its group's review has had a sync.
+    pub fn withhold_event(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        let row = (envelope.id().0, envelope.topic().0, envelope.header().epoch);
+        self.gate.execute("INSERT OR IGNORE INTO unverified_imports VALUES (?, ?, ?, 1)", row)?;
+        self.memory.groups_with_work.insert(envelope.topic());
+        Ok(())
+    }
+
+    /// Lists the withheld events that relays lacked at the sync of the group's current review.
+    pub fn list_released_ids(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM unverified_imports WHERE topic = ? AND NOT is_withheld";
+        Ok(self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?)
     }
 
     /// Trusts the withheld events among `envelopes`, which relays have supplied.

@@ -49,6 +49,69 @@ fn removed_creator_does_not_stay_by_an_exported_revocation() {
 }
 
 #[test]
+fn removed_creator_does_not_stay_after_its_remover_has_left() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    let mut carol = Peer::create_user("carol");
+    add_member(relay, group, &mut phone, &mut carol, Role::Admin);
+    relay.connect(&mut [&mut laptop]);
+    save_handover(relay, group, &mut phone, &mut bob);
+    leave_group(&mut bob, group);
+    relay.connect(&mut [&mut bob, &mut carol]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export();
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Removed);
+    lost_phones::check_is_excluded(relay, group, &mut carol, &mut laptop);
+}
+
+/// Demotes the user of `phone` on that device, and lets `admin` remove it.
+fn save_handover(relay: &mut Relay, group: GroupId, phone: &mut Peer, admin: &mut Peer) {
+    let user_id = phone.get_user_id();
+    phone.set_role(group, user_id, Role::Member).unwrap();
+    admin.pull(phone);
+    admin.remove(group, phone);
+    admin.export().into_iter().for_each(|envelope| relay.store(envelope));
+}
+
+#[test]
+fn creator_stays_if_a_courier_has_saved_its_revocation() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
+    save_handover(relay, group, &mut phone, &mut bob);
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(list_admin_names(&mut bob, group), ["alice", "bob"]);
+}
+
+#[test]
+fn creator_stays_after_an_exported_reset() {
+    let relay = &mut Relay::default();
+    let ((mut laptop, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut laptop, &mut []);
+    add_member(relay, group, &mut laptop, &mut bob, Role::Admin);
+    let mut phone = link_device(relay, &mut laptop, "phone");
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    laptop.export();
+    save_handover(relay, group, &mut phone, &mut bob);
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(list_admin_names(&mut bob, group), ["alice", "bob"]);
+}
+
+#[test]
+fn creator_stays_if_it_has_removed_its_remover() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.remove(group, &mut bob);
+    save_handover(relay, group, &mut phone, &mut bob);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(list_admin_names(&mut laptop, group), ["alice"]);
+}
+
+#[test]
 fn creator_stays_although_its_revoked_device_backdates_a_handover() {
     let relay = &mut Relay::default();
     let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);

@@ -108,7 +108,7 @@ fn check_not_marked(
         result => result?,
     };
     ensure!(
-        !message.after_removal,
+        !message.after_removal && !simulation.engine(device).is_event_marked(EventId(id.0))?,
         SavedStands,
         "device {device} marks the message {id:?}, which was saved before its author's exclusion"
     );
