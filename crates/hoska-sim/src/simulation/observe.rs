@@ -127,7 +127,7 @@ impl Simulation {
         if ids.is_empty() {
             return Ok(());
         }
-        let envelopes = self.engine(device).load_envelopes(&ids)?;
+        let envelopes = self.engine(device).serve_peers(|engine| engine.load_envelopes(&ids))?;
         let encodings = envelopes.iter().map(|envelope| &envelope.bytes()[..]);
         let result = self.history.add_events(self.records[device].author.device, encodings);
         result.map_err(|cause| Promise::Soundness.report(format!("device {device}: {cause}")))

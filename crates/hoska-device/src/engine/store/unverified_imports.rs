@@ -14,7 +14,7 @@ use crate::engine::transaction::Transaction;
 
 impl Engine {
     /// Runs `operation` with the events that are withheld from relays visible, as LAN peers need.
-    pub(crate) fn serve_peers<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> T {
+    pub fn serve_peers<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> T {
         self.memory.is_serving_peers = true;
         let result = operation(self);
         self.memory.is_serving_peers = false;
