@@ -296,3 +296,16 @@ fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
     relay.connect(&mut [&mut alice, &mut joiner]);
     assert_eq!(joiner.get_texts(group), NO_TEXTS, "K12");
 }
+
+#[test]
+#[should_panic(expected = "K12")]
+fn exported_addition_by_a_removed_admin_gives_no_earlier_message() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut admin, _]) = create_group_with_two_admins(relay);
+    alice.remove(group, &mut admin);
+    alice.send_text(group, "secret");
+    upload_export(relay, &mut alice);
+    let mut joiner = export_addition(relay, group, &mut admin);
+    relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(joiner.get_texts(group), NO_TEXTS, "K12");
+}

@@ -143,6 +143,27 @@ fn removed_user_is_told_although_it_opens_only_a_late_objection_to_its_removal()
     assert_eq!(get_membership(&mut carol, group), Membership::Removed);
 }
 
+#[test]
+fn ratification_of_a_grant_follows_the_leave_that_ends_it() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut bob, mut carol] =
+        ["alice", "admin", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    add_member(relay, group, &mut admin, &mut carol, Role::Member);
+    let start_index = relay.envelopes.len();
+    leave_group(&mut carol, group);
+    relay.connect(&mut [&mut carol]);
+    let leave_indices = start_index..relay.envelopes.len();
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+
+    let mut envelopes = relay.envelopes.clone();
+    envelopes.drain(leave_indices);
+    bob.deliver(envelopes);
+    assert_eq!(bob.get_member_names(group), ["alice", "bob"]);
+}
+
 /// Returns a group, its creator, an offline admin, a removed admin, and the user whom that one has added.
 fn drop_user(relay: &mut Relay) -> (GroupId, [Peer; 4]) {
     let [mut alice, mut bob, mut granter, mut carol] =
