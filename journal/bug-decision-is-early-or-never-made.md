@@ -12,4 +12,5 @@ Rank 1. Status: fixed.
 
 **Cost.** Drafts behind a queued removal wait for one more round.
 
-**Tests.** The simulator's regressions `queued-removal-decides-before-its-round-3070006211` and `corrupted-key-defers-a-ratification-3070000330`.
+**Tests.** The simulator's regressions `queued-removal-decides-before-its-round-3070006211` and `corrupted-key-defers-a-ratification-3070000330`,
+and `ratification_of_a_grant_follows_the_leave_that_ends_it` in `mishaps/conflicts.rs`.

@@ -17,4 +17,7 @@ chooses between a readmission and an addition without the interval. A plain addi
 I applied the same rule to leaves, and `leave_from_a_stale_sibling_loses_nothing` failed: a stale leave then drops everyone whom its user had added by file. That case stays open. An independent tester (a model) of the fix showed
 the same drop after a stale self-demotion (`membership/self_demotion_drops_a_saved_member`). An admin now rejects only a grant that it gets with or after the demotion, and without a confirmation.
 
-**Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the expected failure for a leave.
+I applied that narrower rule to leaves as well. The expected failure then passed, but `leave_from_a_stale_sibling_loses_nothing` still failed, with two honest joiners dropped.
+Ratifying without the `Restore` was rejected on paper: those joiners would lack messages until an admin noticed.
+
+**Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the expected failures for a leave and a removal.

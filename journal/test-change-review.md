@@ -326,7 +326,7 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 | Applied | `check_outboxes` and `check_grants_are_sealed`; the grant's effect; `removed_member_with_an_old_store_…`; K13; K47 |
 | Applied differently | `list_announced_keys` checks the signer, but when it is called and not at receipt. Hung relays have the test and a fix; the README lists the remaining 3.4 s, for which no expected failure was added. |
 | Partly applied | `regressions` has the script of the download, but not `unsaved_imports_stays_set_after_full_relays`. `corrupt_record` has the filter, but not the set-up or the assertion. |
-| Not applied | `check_not_marked` |
+| Applied after this review | `check_not_marked` |
 
 ## The browser test of a failed rename
 
