@@ -104,6 +104,7 @@ struct GroupSummary {
 struct GroupDetails {
     summary: GroupSummary,
     predecessor: Option<GroupId>,
+    peer_user_id: Option<UserId>,
     missed_count: u64,
     members: Vec<Member>,
     dropped_users: Vec<DroppedUser>,

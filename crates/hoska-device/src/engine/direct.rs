@@ -79,7 +79,8 @@ impl Transaction<'_> {
     }
 
     /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
-    /// The group that clients select for a conversation changes when a second one arrives.
+    /// The group that clients select for a conversation changes when a second one arrives. A successor
+    /// is a new conversation with its own keys.
     pub fn find_group_of_repeated_send(
         &mut self,
         topic: Topic,
@@ -91,6 +92,8 @@ impl Transaction<'_> {
             if self.find_keyed_operation(other, key)?.is_some()
                 && self.find_keyed_operation(topic, key)?.is_none()
                 && self.is_same_conversation(other, topic)?
+                && self.get_joined_group(other)?.info().predecessor
+                    == self.get_joined_group(topic)?.info().predecessor
             {
                 return Ok(Some(other));
             }
@@ -98,19 +101,23 @@ impl Transaction<'_> {
         Ok(None)
     }
 
-    /// Both users can create one before either invitation arrives. Both then choose the lowest ID.
+    /// Both users can create one before either invitation arrives. Both then choose the lowest ID
+    /// among the groups without a successor.
     fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
         if peer == self.get_user_id()? {
             return Ok(None);
         }
         let query = "SELECT topic FROM groups WHERE is_direct AND (last_epoch IS NULL OR is_pending) ORDER BY topic";
+        let (mut topics, mut predecessors) = (Vec::new(), Vec::new());
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            if self.get_joined_group(topic)?.get_current_view().find_member(peer).is_some()
+            let group = self.get_joined_group(topic)?;
+            if group.get_current_view().find_member(peer).is_some()
                 && !self.has_queued_leave(topic)?
             {
-                return Ok(Some(topic));
+                topics.push(topic);
+                predecessors.extend(group.info().predecessor);
             }
         }
-        Ok(None)
+        Ok(topics.into_iter().find(|topic| !predecessors.contains(topic)))
     }
 }

@@ -140,6 +140,8 @@ pub struct GroupDetails {
     pub summary: GroupSummary,
     /// The group that this one replaces.
     pub predecessor: Option<GroupId>,
+    /// The other user of a direct conversation, also after either has left.
+    pub peer_user_id: Option<UserId>,
     /// The messages that relays deleted after their retention period before this device had them.
     /// It decreases when a file or another device supplies them.
     pub missed_count: u64,

@@ -48,22 +48,12 @@ pub fn list_conversation_groups(client: &Client, group_id: GroupId) -> Result<Ve
     Ok(group_ids)
 }
 
-/// Returns the other user of `group_id` if it is a direct group, even if this device is no member.
-/// `author_id`, the author of one of its messages, identifies a user who has left.
-pub fn find_direct_peer(
-    client: &Client,
-    group_id: GroupId,
-    author_id: Option<UserId>,
-) -> Result<Option<UserId>, Error> {
-    let own_id = client.get_identity()?.user_id;
-    let group = match client.get_group(group_id) {
-        Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
-        result => result?,
-    };
-    let dropped_ids = group.dropped_users.iter().map(|user| user.user_id);
-    let mut user_ids =
-        group.members.iter().map(|member| member.user_id).chain(dropped_ids).chain(author_id);
-    Ok(user_ids.find(|&user_id| group.summary.direct && Some(user_id) != own_id))
+/// Returns the other user of `group_id` if it is a direct group, also after either has left.
+pub fn find_direct_peer(client: &Client, group_id: GroupId) -> Result<Option<UserId>, Error> {
+    match client.get_group(group_id) {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+        result => Ok(result?.peer_user_id),
+    }
 }
 
 /// Returns the one of `group_ids` that has the message `event_id`, or else the first.

@@ -45,20 +45,30 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
         let details = group.is_member.then(|| client.get_group(group.group_id)).transpose()?;
         groups.push((group, details));
     }
-    // Like the device, it chooses the lowest ID among the direct groups of one pair without a queued leave.
+    // Like the device, it chooses the lowest ID among the direct groups of one pair without a queued
+    // leave or a successor.
+    let open_groups = groups.iter().flat_map(|(_, details)| details).filter(|it| !is_leaving(it));
+    let replaced = BTreeSet::from_iter(open_groups.map(|it| (it.peer_user_id, it.predecessor)));
     groups.sort_by_key(|(group, details)| {
-        let mut changes = details.iter().flat_map(|details| &details.queued_changes);
-        (changes.any(|change| change.role.is_none() && change.error.is_none()), group.group_id)
+        let is_replaced =
+            |it: &GroupDetails| replaced.contains(&(it.peer_user_id, Some(group.group_id)));
+        (details.as_ref().map(|it| (is_leaving(it), is_replaced(it))), group.group_id)
     });
     let (mut direct_groups, mut users, mut matches) = (BTreeMap::new(), Vec::new(), Vec::new());
-    let mut candidates = Vec::new();
+    let (mut concurrent_groups, mut candidates) = (BTreeMap::new(), Vec::new());
     for (group, details) in groups {
-        let (members, rename) =
-            details.map(|it| (it.members, it.queued_rename)).unwrap_or_default();
+        let (members, rename, predecessor) =
+            details.map(|it| (it.members, it.queued_rename, it.predecessor)).unwrap_or_default();
         let (mut group_id, mut description) = (group.group_id, group.name.clone());
         for member in members.into_iter().filter(|member| Some(member.user_id) != own_id) {
             if group.direct {
-                group_id = *direct_groups.entry(member.user_id).or_insert(group.group_id);
+                let peer_group_id = *direct_groups.entry(member.user_id).or_insert(group_id);
+                group_id = match has_name(query, &member.name) {
+                    true => peer_group_id,
+                    false => {
+                        *concurrent_groups.entry((member.user_id, predecessor)).or_insert(group_id)
+                    }
+                };
                 description = describe_direct_group(member.user_id, &member.name);
             }
             users.push((member.user_id, member.name));
@@ -91,12 +101,31 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
 }
 
 /// Like [`find_group`], but a name also selects the other groups of a direct conversation.
+/// Only the other user's name selects its predecessors and successors too.
 pub fn find_conversation(client: &Client, query: &str) -> Result<Vec<GroupId>, Error> {
     let group_id = find_group(client, query)?;
     if parse_value::<GroupId>(query).is_ok() || is_id_prefix(query, group_id) {
         return Ok(vec![group_id]);
     }
-    list_conversation_groups(client, group_id)
+    let group = client.get_group(group_id)?;
+    let mut peers = group.members.iter().filter(|it| Some(it.user_id) == group.peer_user_id);
+    let is_peer_name = peers.any(|peer| has_name(query, &peer.name));
+    let mut group_ids = Vec::new();
+    for id in list_conversation_groups(client, group_id)? {
+        if id == group_id || is_peer_name || client.get_group(id)?.predecessor == group.predecessor
+        {
+            group_ids.push(id);
+        }
+    }
+    Ok(group_ids)
+}
+
+fn is_leaving(group: &GroupDetails) -> bool {
+    group.queued_changes.iter().any(|change| change.role.is_none() && change.error.is_none())
+}
+
+fn has_name(query: &str, name: &str) -> bool {
+    list_unquoted_forms(query).iter().any(|form| is_name_match(form, name))
 }
 
 fn describe_direct_group(peer_id: UserId, peer_name: &str) -> String {

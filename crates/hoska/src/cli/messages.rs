@@ -105,8 +105,7 @@ impl FollowCommand {
         let connection = self.data_directory.connect()?;
         connection.require_running_device("hoska follow")?;
         let filter = self.group.map(|query| find_group(&connection, &query)).transpose()?;
-        let mut peer_id =
-            filter.map(|id| find_direct_peer(&connection, id, None)).transpose()?.flatten();
+        let mut peer_id = filter.map(|id| find_direct_peer(&connection, id)).transpose()?.flatten();
         let after = self.after.map_or_else(|| connection.get_status().map(|it| it.sequence), Ok)?;
         note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
@@ -121,16 +120,15 @@ impl FollowCommand {
             let Some(group_id) = entry.group_id else { continue };
             // The group that an ID selects can arrive after the start.
             if filter == Some(group_id) && peer_id.is_none() && entry.membership.is_some() {
-                peer_id = find_direct_peer(&connection, group_id, None)?;
+                peer_id = find_direct_peer(&connection, group_id)?;
             }
-            if let Some(message) = &message
+            if message.is_some()
                 && filter.is_some_and(|filter| filter != group_id)
                 && !followed_ids.contains(&group_id)
             {
-                let author_id = peer_id.filter(|&user_id| user_id == message.author_user_id);
                 if peer_id.is_none()
-                    || !completed_lookups.insert((group_id, author_id))
-                    || find_direct_peer(&connection, group_id, author_id)? != peer_id
+                    || !completed_lookups.insert(group_id)
+                    || find_direct_peer(&connection, group_id)? != peer_id
                 {
                     continue;
                 }
@@ -140,7 +138,7 @@ impl FollowCommand {
                 printer.print(group_id, &[message])?;
             } else if entry.membership.is_some() {
                 printer.invalidate_names(group_id);
-                completed_lookups.retain(|&(id, _)| id != group_id);
+                completed_lookups.remove(&group_id);
             }
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))

@@ -217,6 +217,38 @@ fn direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_mes
 }
 
 #[test]
+fn successor_of_a_direct_conversation_has_its_own_name_and_idempotency_keys() {
+    let fixture = Fixture::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| fixture.start_user(name, ONLINE));
+    let create_group = |name: &str, predecessor| {
+        let (name, contacts) = (name.into(), vec![bob.get_contact()]);
+        alice.create_group(&NewGroup { name, contacts, direct: true, predecessor }).unwrap()
+    };
+    let send = |name: &str, text, key| {
+        run_json(&alice.data_directory, &["send", name, text, "--idempotency-key", key]);
+    };
+    // The last successor must not have the lowest ID, which is selected among concurrent groups.
+    let mut group_ids = vec![create_group("Month 0", None)];
+    while group_ids.iter().min() == group_ids.last() {
+        let name = format!("Month {}", group_ids.len());
+        group_ids.push(create_group(&name, group_ids.last().copied()));
+    }
+    let last_index = group_ids.len() - 1;
+    send("Month 0", "first", "1");
+    bob.wait_for_text(group_ids[0], "first");
+    send(&format!("Month {last_index}"), "second", "1");
+    bob.wait_for_text(group_ids[last_index], "second");
+    send("Bob", "third", "2");
+    bob.wait_for_text(group_ids[last_index], "third");
+    assert_eq!(create_group("Again", None), group_ids[last_index]);
+
+    run_json(&alice.data_directory, &["group", "leave", "Month 0"]);
+    wait_until("alice has left", || !alice.get_group(group_ids[0]).unwrap().summary.is_member);
+    send("Bob", "fourth", "3");
+    bob.wait_for_text(group_ids[last_index], "fourth");
+}
+
+#[test]
 fn name_that_could_mean_two_users_selects_neither() {
     let fixture = Fixture::start(2);
     let (directory, _) = create_store(&fixture, "alice", &["--name", "Alice"]);

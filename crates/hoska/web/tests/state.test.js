@@ -201,6 +201,14 @@ test("a dropped peer has not left its direct conversation", () => {
   assert.deepEqual([0, 1].map(isAbandoned), [true, false]);
 });
 
+test("a direct conversation sends to its successor unless the user is leaving that", () => {
+  const members = [{ user_id: "own" }, { user_id: "peer" }];
+  const first = /** @type {Group} */ ({ group_id: "a", direct: true, is_member: true, members });
+  const groups = [first, { ...first, group_id: "b", predecessor: "a" }];
+  assert.equal(buildConversations(groups, "own")[0].id, "b");
+  assert.equal(buildConversations(groups, "own", new Set(["b"]))[0].id, "a");
+});
+
 test("dismissed messages stop counting although the group's counts have not changed", async () => {
   let messages = [0, 1].map((index) => ({ ...buildMessage(index), is_unread: index === 0 }));
   const [conversation] = buildConversations(

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use std::collections::BTreeSet;
 
-use hoska_group::{Contact, Group};
+use hoska_group::{Contact, Group, UserId};
 use hoska_wire::Topic;
 
 use crate::Error;
@@ -81,6 +81,7 @@ impl Engine {
             Ok(GroupDetails {
                 summary,
                 predecessor: group.info().predecessor,
+                peer_user_id: find_peer(&group, own_user),
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
@@ -90,6 +91,13 @@ impl Engine {
             })
         })
     }
+}
+
+/// Returns the user with whom `own_user` was put in `group`, if that is a direct conversation.
+fn find_peer(group: &Group, own_user: UserId) -> Option<UserId> {
+    let key_ids = group.info().is_direct.then(|| group.list_keys())?;
+    let first_key = group.get_key_view(*key_ids.first()?)?;
+    first_key.view.members.iter().map(|member| member.user).find(|&user| user != own_user)
 }
 
 impl Transaction<'_> {

@@ -8,6 +8,7 @@ import { isNewer } from "./history.js";
  * @typedef {object} GroupExtras
  * @property {Member[]} members
  * @property {number} missed_count Messages that relays deleted before this device had them.
+ * @property {string | null} [predecessor] The group that this one replaces.
  * @property {Message | null} lastMessage
  */
 
@@ -52,7 +53,8 @@ export function buildConversations(groups, ownUserId, leavingIds = new Set()) {
     const key = peer ? `user ${peer.user_id}` : `group ${group.group_id}`;
     merged.set(key, [...(merged.get(key) ?? []), group]);
   }
-  const conversations = [...merged.values()].map((groups) => {
+  const conversations = [...merged.values()].map((pairGroups) => {
+    const groups = prioritizeSuccessors(pairGroups, leavingIds);
     const [primary] = groups;
     const peer = findPeer(primary);
     const isAbandoned = primary.direct && !peer && primary.dropped_count === 0;
@@ -88,4 +90,17 @@ function compareSendPriority(first, second, leavingIds) {
   const byMembership = Number(second.is_member) - Number(first.is_member);
   const byLeave = Number(leavingIds.has(first.group_id)) - Number(leavingIds.has(second.group_id));
   return byMembership || byLeave || (first.group_id < second.group_id ? -1 : 1);
+}
+
+/**
+ * Moves each group behind the others if one of them replaces it and accepts messages.
+ * @param {Group[]} groups
+ * @param {Set<string>} leavingIds
+ */
+function prioritizeSuccessors(groups, leavingIds) {
+  const openGroups = groups.filter((group) => group.is_member && !leavingIds.has(group.group_id));
+  const replacedIds = new Set(openGroups.map((group) => group.predecessor));
+  return groups.toSorted(
+    (a, b) => Number(replacedIds.has(a.group_id)) - Number(replacedIds.has(b.group_id)),
+  );
 }

@@ -226,10 +226,10 @@ export class Store {
 
     this.#restartStallTimer();
     // New messages may be ones that were missed.
-    const { members, missed_count } =
+    const { members, missed_count, predecessor } =
       cached?.missed_count === 0 ? cached : await this.api.getGroup(group_id);
     const { messages } = await this.api.listMessages(group_id, { order: "descending", limit: 1 });
-    return { ...summary, members, missed_count, lastMessage: messages.at(0) ?? null };
+    return { ...summary, members, missed_count, predecessor, lastMessage: messages.at(0) ?? null };
   }
 
   /** @param {number} after */
