@@ -326,7 +326,12 @@ impl Transaction<'_> {
         let candidates =
             self.list_repetition_candidates(destination, idempotency_key.iter().len())?;
         let destination = self
-            .find_group_of_repeated_send(destination, &candidates, idempotency_key.as_deref())?
+            .find_group_of_repeated_send(
+                destination,
+                &candidates,
+                idempotency_key.as_deref(),
+                None,
+            )?
             .unwrap_or(destination);
         let has_first_message_without_file = location.is_some() || file_ids.is_empty();
         let parts = has_first_message_without_file.then_some(None).into_iter();

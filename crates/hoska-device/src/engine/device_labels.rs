@@ -145,7 +145,7 @@ impl Transaction<'_> {
         self.store_label(&DeviceLabel { device, name, name_revision, linked_at_seconds })
     }
 
-    fn get_label(&self, device: DeviceId) -> Result<DeviceLabel, Error> {
+    pub(super) fn get_label(&self, device: DeviceId) -> Result<DeviceLabel, Error> {
         let query = "SELECT * FROM device_labels WHERE device = ?";
         let label = self.gate.query_optional(query, [device.0], read_label)?;
         Ok(label.unwrap_or_else(|| DeviceLabel::new(device)))

@@ -1,12 +1,12 @@
 //! One direct conversation per contact.
 
-use hoska_group::{Contact, UserId};
-use hoska_wire::Topic;
+use hoska_group::{Contact, Content, UserId};
+use hoska_wire::{EventId, Topic};
 
 use super::transaction::Transaction;
 use super::{Admission, Engine};
 use crate::Error;
-use crate::model::{GroupId, NewGroup, Role};
+use crate::model::{GroupId, NewGroup, OperationId, Role};
 
 /// The estimated cost of loading a group. It selects the cheaper of two equivalent searches.
 const KEY_LOOKUPS_PER_GROUP_LOAD: usize = 100;
@@ -80,25 +80,41 @@ impl Transaction<'_> {
 
     /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
     /// The group that clients select for a conversation changes when a second one arrives. A successor
-    /// is a new conversation with its own keys.
+    /// has its own keys, unless the send repeats the same `plain_text`.
     pub fn find_group_of_repeated_send(
         &mut self,
         topic: Topic,
         candidates: &[Topic],
         idempotency_key: Option<&str>,
+        plain_text: Option<&str>,
     ) -> Result<Option<Topic>, Error> {
         let Some(key) = idempotency_key else { return Ok(None) };
         for &other in candidates {
-            if self.find_keyed_operation(other, key)?.is_some()
+            if let Some(id) = self.find_keyed_operation(other, key)?
                 && self.find_keyed_operation(topic, key)?.is_none()
                 && self.is_same_conversation(other, topic)?
-                && self.get_joined_group(other)?.info().predecessor
+                && (self.get_joined_group(other)?.info().predecessor
                     == self.get_joined_group(topic)?.info().predecessor
+                    || plain_text.is_some()
+                        && self.find_plain_text(other, id)?.as_deref() == plain_text)
             {
                 return Ok(Some(other));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the text of the operation `id` if that has neither a file nor a location.
+    fn find_plain_text(&mut self, topic: Topic, id: OperationId) -> Result<Option<String>, Error> {
+        let query = "SELECT event_id FROM operations WHERE id = ? AND draft IS NULL";
+        let content = match self.gate.query_optional(query, [id.0], |row| row.get(0))? {
+            None => Some(self.get_draft(id)?.1.to_content(Vec::new())),
+            Some(None) => None,
+            Some(Some(event_id)) => {
+                self.find_message(topic, EventId(event_id))?.map(|it| it.body.content)
+            }
+        };
+        Ok(if let Some(Content::Text(text)) = content { Some(text) } else { None })
     }
 
     /// Both users can create one before either invitation arrives. Both then choose the lowest ID

@@ -208,8 +208,9 @@ impl Engine {
 
     /// Opens a store and locks it against other processes.
     pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
+        let may_be_overwritten = backup::copies::has_earlier_modification_times(directory);
         Reserve::prepare_open(directory)?;
-        Self::load(directory, database::open(directory)?, environment)
+        Self::load(directory, database::open(directory)?, environment, may_be_overwritten)
     }
 
     /// Takes the credential of another file of the same network, and its directory if that is newer.
@@ -286,13 +287,14 @@ impl Engine {
             let linked_at_seconds = contact.is_some().then(|| environment.get_unix_seconds());
             device_labels::insert_own_label(connection, secrets.id(), linked_at_seconds)
         })?;
-        Self::load(directory, connection, environment)
+        Self::load(directory, connection, environment, false)
     }
 
     fn load(
         directory: &Path,
         connection: Connection,
         environment: Environment,
+        may_be_overwritten: bool,
     ) -> Result<Self, Error> {
         let (secrets, contact, network): (Vec<u8>, Vec<u8>, Vec<u8>) =
             connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
@@ -321,7 +323,7 @@ impl Engine {
             engine.is_spilling = false;
             engine.replay_records()?;
         }
-        engine.detect_copy(directory)?;
+        engine.detect_copy(directory, may_be_overwritten)?;
         engine.transact(|transaction| {
             // A full device must open.
             transaction.priority = Priority::Deletion;

@@ -1,7 +1,10 @@
 //! Recognizes, by signatures alone, files that have or can hide a photo or video with its metadata.
 
+use std::io::Read;
+
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
+use flate2::bufread::DeflateDecoder;
 use memchr::memmem;
 
 /// The GPS directory entry of any TIFF structure, in each byte order.
@@ -44,6 +47,12 @@ const GENERATED_ENTRIES: [&str; 5] = [
 const ZIP_ENTRY_SIGNATURE: &[u8] = b"PK\x03\x04";
 const ZIP_DIRECTORY_SIGNATURE: &[u8] = b"PK\x01\x02";
 const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06\0\0\0\0";
+const ZIP_HEADER_SIZE: usize = 30;
+/// A file whose ZIP entries have more bytes than this in total is refused.
+const MAX_EXTRACTED_SIZE: u64 = 256 << 20;
+/// An entry is searched in windows, which overlap by more than an encoded signature or entry name.
+const WINDOW_SIZE: u64 = 1 << 20;
+const WINDOW_OVERLAP: usize = 4096;
 const TAR_BLOCK_SIZE: usize = 512;
 /// The UUID and tag of the H.264 user data in which camcorders record their position.
 const CAMCORDER_DATA_SIGNATURE: &[u8] =
@@ -51,13 +60,15 @@ const CAMCORDER_DATA_SIGNATURE: &[u8] =
 
 /// Returns why a file that is no photo or video may still have the metadata of one.
 pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
+    let extractor = &mut Extractor { remaining_size: MAX_EXTRACTED_SIZE };
     if has_metadata_signature(bytes) {
         Some("contains a photo or video")
     } else if is_opaque_archive(bytes)
         || bytes.starts_with(ZIP_ENTRY_SIGNATURE) && !has_only_plain_entries(bytes)
+        || extractor.has_zip_media(bytes)
     {
         Some("has compressed parts that may be photos or videos")
-    } else if has_tar_media(bytes) || has_encoded_media(bytes) {
+    } else if has_tar_media(bytes) || has_encoded_media(bytes, |it| extractor.has_zip_media(it)) {
         Some("has parts that may be photos or videos")
     } else {
         None
@@ -83,22 +94,98 @@ fn has_nested_zip_media(bytes: &[u8]) -> bool {
     memmem::find(bytes, ZIP_END_SIGNATURE).is_some() && !has_only_plain_entries(bytes)
 }
 
+/// Searches the content of ZIP entries, whose names do not show an embedded or renamed photo.
+struct Extractor {
+    remaining_size: u64,
+}
+
+impl Extractor {
+    /// Returns whether `bytes` has, at any offset, a ZIP file with an entry that has or can hide media.
+    fn has_zip_media(&mut self, mut bytes: &[u8]) -> bool {
+        if !bytes.starts_with(ZIP_ENTRY_SIGNATURE)
+            && !has_any_signature(bytes, &[ZIP_END_SIGNATURE])
+        {
+            return false;
+        }
+        if !has_only_plain_entries(bytes) {
+            return true;
+        }
+        while let Some(offset) = memmem::find(bytes, ZIP_ENTRY_SIGNATURE) {
+            let Some(rest) = self.skip_plain_entry(&bytes[offset..]) else { return true };
+            bytes = rest;
+        }
+        false
+    }
+
+    /// Returns the bytes after the entry at the start of `bytes`, or `None` if it has media or is
+    /// unreadable.
+    fn skip_plain_entry<'a>(&mut self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let (header, mut rest) = bytes.split_first_chunk::<ZIP_HEADER_SIZE>()?;
+        let [flags, method, size_low, size_high, name_length, extra_length] =
+            [6, 8, 18, 20, 26, 28]
+                .map(|at| usize::from(u16::from_le_bytes([header[at], header[at + 1]])));
+        let is_generated = is_generated_entry(rest.split_off(..name_length)?);
+        rest = rest.get(extra_length..)?;
+        let is_encrypted = flags & 1 != 0;
+        match method {
+            _ if is_encrypted => return None,
+            // The header may lack the size. The caller searches uncompressed bytes in any case.
+            0 => {
+                let content = rest.split_off(..size_high << 16 | size_low).unwrap_or_default();
+                self.check_plain_content(content, is_generated)?
+            }
+            8 => self.check_plain_content(DeflateDecoder::new(&mut rest), is_generated)?,
+            _ => return None,
+        }
+        Some(rest)
+    }
+
+    /// Returns `None` if `content` has media or is unreadable. A generated thumbnail is an image, and
+    /// is refused only with a position.
+    fn check_plain_content(&mut self, mut content: impl Read, is_generated: bool) -> Option<()> {
+        let mut window = Vec::new();
+        loop {
+            let is_start = window.is_empty();
+            let size = content.by_ref().take(WINDOW_SIZE).read_to_end(&mut window).ok()? as u64;
+            // The minimum bounds the number of entries.
+            self.remaining_size =
+                self.remaining_size.checked_sub(size.max(WINDOW_OVERLAP as u64))?;
+            let has_media = if is_generated {
+                has_any_signature(&window, &GPS_ENTRY_SIGNATURES)
+            } else {
+                is_start && (is_media_file(&window) || window.starts_with(ZIP_ENTRY_SIGNATURE))
+                    || has_metadata_signature(&window)
+                    || has_encoded_media(&window, has_nested_zip_media)
+            };
+            if has_media || size < WINDOW_SIZE {
+                return (!has_media).then_some(());
+            }
+            window.drain(..window.len() - WINDOW_OVERLAP);
+        }
+    }
+}
+
+fn is_generated_entry(name: &[u8]) -> bool {
+    let name = name.to_ascii_lowercase();
+    GENERATED_ENTRIES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+}
+
+fn is_media_file(bytes: &[u8]) -> bool {
+    is_opaque_archive(bytes) || super::detect_format(bytes).is_some()
+}
+
 /// The content of a TAR entry starts in the block after its header, which has `ustar` at offset 257.
 fn has_tar_media(bytes: &[u8]) -> bool {
     let is_header = |block: &[u8]| block.get(257..262) == Some(b"ustar");
-    let is_media = |block| is_opaque_archive(block) || super::detect_format(block).is_some();
     let blocks = bytes.chunks(TAR_BLOCK_SIZE);
     let mut pairs = blocks.clone().zip(blocks.skip(1));
-    is_header(bytes)
-        && (pairs.any(|(header, content)| is_header(header) && is_media(content))
-            || has_nested_zip_media(bytes))
+    is_header(bytes) && pairs.any(|(header, content)| is_header(header) && is_media_file(content))
 }
 
 /// Reads all Base64 digits of `bytes` as one stream, and then all hexadecimal ones. Trying each
 /// alignment finds an encoded file without knowing where it starts or how its lines are wrapped.
-fn has_encoded_media(bytes: &[u8]) -> bool {
-    let is_media =
-        |decoded: &[u8]| has_metadata_signature(decoded) || has_nested_zip_media(decoded);
+fn has_encoded_media(bytes: &[u8], mut has_zip_media: impl FnMut(&[u8]) -> bool) -> bool {
+    let mut is_media = |decoded: &[u8]| has_metadata_signature(decoded) || has_zip_media(decoded);
     let mut digits = collect_base64_digits(bytes);
     if iter_alignments(&digits, 4).flat_map(|it| STANDARD.decode(it)).any(|it| is_media(&it)) {
         return true;
@@ -109,7 +196,7 @@ fn has_encoded_media(bytes: &[u8]) -> bool {
         has_any_signature(&decoded, &GPS_ENTRY_SIGNATURES)
             && has_any_signature(&decoded, &TIFF_HEADER_SIGNATURES)
             || has_any_signature(&decoded, &METADATA_SIGNATURES)
-            || has_nested_zip_media(&decoded)
+            || has_zip_media(&decoded)
     })
 }
 
@@ -152,7 +239,7 @@ fn has_only_plain_entries(bytes: &[u8]) -> bool {
     };
     let is_plain = |name: String| {
         name.ends_with('/')
-            || GENERATED_ENTRIES.iter().any(|prefix| name.starts_with(prefix))
+            || is_generated_entry(name.as_bytes())
             || name.rsplit_once('.').is_some_and(|(_, it)| PLAIN_EXTENSIONS.contains(&it))
     };
     let mut names = memmem::find_iter(bytes, ZIP_DIRECTORY_SIGNATURE).map(read_name).peekable();

@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 
 use base64::Engine as _;
@@ -83,7 +84,12 @@ fn build_archive(names: &[&str]) -> Vec<u8> {
     let build_record = |name: &&str| {
         [b"PK\x01\x02", &[0; 24][..], &[name.len() as u8], &[0; 17], name.as_bytes()].concat()
     };
-    b"PK\x03\x04".iter().copied().chain(names.iter().flat_map(build_record)).collect()
+    b"PK\x03\x04"
+        .iter()
+        .copied()
+        .chain([0; 26])
+        .chain(names.iter().flat_map(build_record))
+        .collect()
 }
 
 #[test]
@@ -132,6 +138,48 @@ fn encoded_or_archived_media_is_refused() {
             assert!(strip_metadata(&file).unwrap() == file);
         }
     }
+}
+
+/// Returns a ZIP file whose one entry is compressed with Deflate.
+fn build_compressed_archive(name: &str, content: impl Read) -> Vec<u8> {
+    let header = [b"PK\x03\x04\0\0\0\0\x08", &[0; 17][..], &[name.len() as u8, 0, 0, 0]];
+    let mut file = [&header.concat(), name.as_bytes()].concat();
+    let mut encoder = flate2::read::DeflateEncoder::new(content, flate2::Compression::fast());
+    encoder.read_to_end(&mut file).unwrap();
+    [&file, &build_archive(&[name])[4..], b"PK\x05\x06", &[0; 18]].concat()
+}
+
+#[test]
+fn media_in_a_compressed_text_entry_is_refused() {
+    for name in FIXTURE_NAMES {
+        let content = read_fixture(name);
+        // The encoded file starts just before the end of the first window.
+        let text = " ".repeat((1 << 20) - 20) + &STANDARD.encode(&content);
+        for entry in [text.as_bytes(), &content] {
+            let archive = build_compressed_archive("doc.kml", entry);
+            assert!(strip_metadata(&archive).is_err(), "{name}");
+            for (index, file) in build_containers(&archive).iter().enumerate() {
+                assert!(strip_metadata(file).is_err(), "{name} in container {index}");
+            }
+        }
+    }
+    let map = build_compressed_archive("doc.kml", "<kml>7.1,9.2</kml>".repeat(70_000).as_bytes());
+    for file in build_containers(&map).iter().chain([&map]) {
+        assert!(strip_metadata(file).unwrap() == *file);
+    }
+    // The entry is encrypted, has the method LZMA, or has an invalid block type.
+    for (index, byte) in [(6, 1), (8, 14), (37, 0xff)] {
+        let mut unreadable = map.clone();
+        unreadable[index] = byte;
+        assert!(strip_metadata(&unreadable).is_err(), "{index}");
+    }
+}
+
+#[test]
+fn archive_above_the_limit_of_extracted_bytes_is_refused() {
+    let archive = build_compressed_archive("layout-cache", std::io::repeat(0).take(16 << 20));
+    assert!(strip_metadata(&archive.repeat(15)).is_ok());
+    assert!(strip_metadata(&archive.repeat(17)).is_err());
 }
 
 #[test]

@@ -25,6 +25,8 @@ const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
 /// Sequences stay exact in JavaScript for over 500 restores.
 const MAX_RANDOM_GAP: Sequence = 1 << 44;
 const MAX_COMPARED_SEND_COUNT: usize = 1000;
+/// A link date that follows the file's birth by more may be from a linking device's fast clock.
+const MAX_LINK_DELAY_SECONDS: u64 = 60;
 const MARKER_PREFIX: &str = "open-count-";
 
 /// The inode of a file, and its time of birth in nanoseconds if no copy can have the same.
@@ -72,8 +74,13 @@ impl Marker {
 
 impl Engine {
     /// Treats the store as restored if it was last opened in another file, or if a later state of it
-    /// was opened in this directory. Call it first.
-    pub(in crate::engine) fn detect_copy(&mut self, directory: &Path) -> Result<(), Error> {
+    /// was opened in this directory. Call it first. `may_be_overwritten` is the result of
+    /// [`has_earlier_modification_times`] from before the store was opened.
+    pub(in crate::engine) fn detect_copy(
+        &mut self,
+        directory: &Path,
+        may_be_overwritten: bool,
+    ) -> Result<(), Error> {
         let query = "SELECT inode, created_ns, marker_created_ns, open_count FROM store_file";
         let (inode, created_ns, marker_created_ns, open_count): (
             Option<i64>,
@@ -92,12 +99,17 @@ impl Engine {
         let marker_birth = marker.path.metadata().ok().and_then(|it| get_birth_time(&it));
         // A new marker has the count 0. A staged store has left its first one behind.
         let marker_created_ns = marker_created_ns.filter(|_| marker.count > 0);
+        let is_migrated: bool =
+            self.connection
+                .query_row("SELECT is_migrated FROM store_file", [], |row| row.get(0))?;
         if (inode.is_some() && !is_same_file)
             || marker.count > open_count
             || marker_created_ns.zip(marker_birth).is_some_and(|(stored, actual)| stored != actual)
-            || self.is_migrated_copy(identity.1)?
+            || is_migrated && self.is_migrated_copy(identity.1)?
         {
             self.record_restore()?;
+        } else if is_migrated {
+            self.fail_unverified_requests(identity.1, may_be_overwritten)?;
         }
         let open_count = open_count.max(marker.count).saturating_add(1);
         let result = self.transact(|transaction| {
@@ -120,12 +132,15 @@ impl Engine {
     }
 
     /// A store before version 4 has recorded no file. It is a copy if its file was born after all its
-    /// sends up to the oldest queued draft. The device's clock may have been wrong for some of them.
+    /// sends up to the oldest queued draft. The device's clock may have been wrong for some of them,
+    /// or for all if the device's link date shows that the store was created in this file.
     fn is_migrated_copy(&mut self, created_ns: Option<i64>) -> Result<bool, Error> {
         let Some(created_ns) = created_ns else { return Ok(false) };
-        let created_seconds = Duration::from_nanos(created_ns.unsigned_abs()).as_secs();
+        let created_seconds = convert_to_seconds(created_ns);
         self.transact(|transaction| {
-            if !transaction.gate.has_row("SELECT 1 FROM store_file WHERE is_migrated", [])? {
+            let label = transaction.get_label(transaction.memory.secrets.id())?;
+            let link_delay = label.linked_at_seconds.and_then(|it| it.checked_sub(created_seconds));
+            if link_delay.is_some_and(|delay| delay <= MAX_LINK_DELAY_SECONDS) {
                 return Ok(false);
             }
             let query = formatcp!(
@@ -150,6 +165,26 @@ impl Engine {
                 is_copy |= sent_at_seconds.is_some();
             }
             Ok(is_copy)
+        })
+    }
+
+    /// Fails the queued requests of a store before version 4 if its files suggest a copy without
+    /// proving one. The store does not count as restored.
+    fn fail_unverified_requests(
+        &mut self,
+        created_ns: Option<i64>,
+        may_be_overwritten: bool,
+    ) -> Result<(), Error> {
+        let Some(created_seconds) = created_ns.map(convert_to_seconds) else { return Ok(()) };
+        self.transact(|transaction| {
+            transaction.priority = Priority::Deletion;
+            let label = transaction.get_label(transaction.memory.secrets.id())?;
+            // A queued change has no time that could show it to be later than the copy.
+            if may_be_overwritten || label.linked_at_seconds.is_some_and(|it| it < created_seconds)
+            {
+                transaction.fail_restored_grants()?;
+            }
+            if may_be_overwritten { transaction.record_restored_drafts() } else { Ok(()) }
         })
     }
 
@@ -202,6 +237,19 @@ impl Engine {
         let metadata = path.metadata().map_err(|source| Error::from_io(path, source))?;
         Ok(Some((metadata.ino().cast_signed(), get_birth_time(&metadata))))
     }
+}
+
+/// Returns whether the inode of each database file in `directory` has changed since any was modified.
+/// Overwriting them with a tool that preserves times has that effect, and so have `chmod` and `chown`.
+pub(in crate::engine) fn has_earlier_modification_times(directory: &Path) -> bool {
+    let paths = [database::FILE_NAME, database::WAL_FILE_NAME].map(|name| directory.join(name));
+    let files = Vec::from_iter(paths.iter().flat_map(fs::metadata));
+    let changed_seconds = files.iter().map(MetadataExt::ctime).min();
+    changed_seconds > files.iter().map(MetadataExt::mtime).max()
+}
+
+fn convert_to_seconds(unix_ns: i64) -> u64 {
+    Duration::from_nanos(unix_ns.unsigned_abs()).as_secs()
 }
 
 fn get_birth_time(metadata: &fs::Metadata) -> Option<i64> {

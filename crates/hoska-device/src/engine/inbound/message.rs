@@ -1,5 +1,6 @@
 //! The processor of messages and attachment chunks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_gate::{Candidate, Condition, Ready};
@@ -56,6 +57,7 @@ impl Transaction<'_> {
 
     pub(super) fn apply_verified_messages(&mut self) -> Result<(), Error> {
         let own_device = self.memory.secrets.id();
+        let mut own_chunk_topics = BTreeSet::new();
         while let Some((messages, verdicts)) = self.verifier.take_verdicts() {
             for (Unverified { candidate, envelope, key }, verdict) in
                 messages.into_iter().zip(verdicts)
@@ -64,17 +66,18 @@ impl Transaction<'_> {
                     Ok(message) => {
                         self.apply_message(candidate, &envelope, &key, &message)?;
                         let author = key.view.get_author(message.author_index);
-                        if author.is_some_and(|it| it.author.device == own_device)
-                            && envelope.header().class != Class::Bulk
-                        {
-                            self.receive_own_message(envelope.topic(), &message)?;
+                        if author.is_some_and(|it| it.author.device == own_device) {
+                            match envelope.header().class {
+                                Class::Bulk => _ = own_chunk_topics.insert(envelope.topic()),
+                                _ => self.receive_own_message(envelope.topic(), &message)?,
+                            }
                         }
                     }
                     Err(rejection) => self.gate.reject(candidate, &rejection.to_string())?,
                 }
             }
         }
-        Ok(())
+        own_chunk_topics.into_iter().try_for_each(|topic| self.adopt_downloaded_files(topic))
     }
 
     /// Checks the dependencies and the parent of an authentic message, and applies it.

@@ -168,8 +168,9 @@ impl Transaction<'_> {
         let mut operation_ids = Vec::new();
         for (index, (message, file)) in (0..).zip(sends) {
             let key = message.idempotency_key.as_deref();
+            let text = (file.is_none() && message.location.is_none()).then_some(&*message.text);
             let key_topic =
-                self.find_group_of_repeated_send(topic, &candidates, key)?.unwrap_or(topic);
+                self.find_group_of_repeated_send(topic, &candidates, key, text)?.unwrap_or(topic);
             let keyed_id = key.map(|key| self.derive_operation_id(key_topic, key)).transpose()?;
             let id =
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));

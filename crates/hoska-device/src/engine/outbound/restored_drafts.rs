@@ -21,6 +21,7 @@ use crate::engine::store::draft_identity::DraftIdentity;
 use crate::engine::store::operations::{
     FAILED, IS_QUEUED, IS_RESTORED, IS_UNSAVED, QUEUED, RESTORED,
 };
+use crate::engine::store::records::StoredMessage;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::OperationId;
@@ -30,6 +31,8 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAY_BE_SENT: &str =
     "it is from a backup or a copy, and may have been sent or cancelled since";
 const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
+const IS_DOWNLOADING: &str = "its message has arrived, and it becomes saved once this device has \
+    downloaded the file; send it again only if that download cannot finish";
 pub(super) const WAS_CANCELLED: &str = "another copy of this device's store has cancelled it";
 const HAS_RESTORED_DRAFTS: &str = "the group has queued messages from a backup or a copy, which \
     cannot be sent after a leave; send them again or cancel them, and then leave";
@@ -182,15 +185,8 @@ impl Transaction<'_> {
         id: OperationId,
         draft: &Draft,
     ) -> Result<bool, Error> {
-        let identity = DraftIdentity {
-            topic,
-            author: self.get_signer()?.as_local().to_author(),
-            operation_id: id,
-            class: draft.class,
-            parent: draft.get_parent(),
-            content: &draft.to_content(Vec::new()),
-        };
-        for copy in self.list_copies(&identity)? {
+        let copies = self.list_sent_copies(topic, id, draft)?;
+        for copy in &copies {
             // The original may have been lost before it had uploaded the chunks.
             let chunks = self.seal_chunks(&copy.key, Some(id), draft)?;
             if let Content::Attachment(manifest) = &copy.body.content
@@ -206,7 +202,83 @@ impl Transaction<'_> {
             self.queue_own_upload(&copy.envelope, Some(position))?;
             return Ok(true);
         }
+        let query = formatcp!(
+            "SELECT 1 FROM operations WHERE position = ? AND (state = {RESTORED} OR instr(error, ?) = 1)"
+        );
+        Ok(!copies.is_empty()
+            && self.gate.has_row(query, (position, MAY_BE_SENT))?
+            && self.adopt_sent_file(position, draft, &copies)?)
+    }
+
+    /// Continues [`Self::adopt_sent_file`] after chunks of this device have arrived in `topic`.
+    pub fn adopt_downloaded_files(&mut self, topic: Topic) -> Result<(), Error> {
+        let query = formatcp!(
+            "SELECT position, ifnull(message_id, id), id FROM operations
+             WHERE topic = ? AND {IS_UNSAVED} AND state = {FAILED} AND instr(error, ?)"
+        );
+        let rows: Vec<(i64, _, _)> =
+            self.gate.query_all(query, (topic.0, IS_DOWNLOADING), |row| row.try_into())?;
+        for (position, message_id, id) in rows {
+            let (_, draft) = self.get_draft(OperationId(id))?;
+            let copies = self.list_sent_copies(topic, OperationId(message_id), &draft)?;
+            self.adopt_sent_file(position, &draft, &copies)?;
+        }
+        Ok(())
+    }
+
+    /// Completes the restored operation at `position` with the one of `copies` that has the file of
+    /// `draft`, or else fails it. The chunks of store versions before 4 have random nonces, so they
+    /// must be downloaded to be compared.
+    fn adopt_sent_file(
+        &mut self,
+        position: i64,
+        draft: &Draft,
+        copies: &[StoredMessage],
+    ) -> Result<bool, Error> {
+        let Some(file) = &draft.file else { return Ok(false) };
+        let mut cause = IS_NOT_SENT_AGAIN;
+        for StoredMessage { envelope, body, .. } in copies {
+            let Content::Attachment(manifest) = &body.content else { continue };
+            let result =
+                self.compare_attachment(envelope.topic(), envelope.id(), manifest, &file.bytes);
+            match self.skip_damaged(result)?.flatten() {
+                None => cause = IS_DOWNLOADING,
+                Some(false) => {}
+                Some(true) => {
+                    self.record_sealed_operation(position, envelope.id())?;
+                    for &chunk_id in &manifest.chunks {
+                        let chunk = self.find_envelope(chunk_id)?;
+                        let chunk = chunk.ok_or(Error::DamagedEvent(chunk_id))?;
+                        self.queue_own_upload(&chunk, Some(position))?;
+                    }
+                    self.queue_own_upload(envelope, Some(position))?;
+                    return Ok(true);
+                }
+            }
+        }
+        let update = formatcp!(
+            "UPDATE operations SET state = {FAILED}, error = ?1 WHERE position = ?2 AND error IS NOT ?1"
+        );
+        self.gate.execute(update, (format!("{MAY_BE_SENT}: {cause}"), position))?;
         Ok(false)
+    }
+
+    /// Lists this device's applied messages of `draft`, in which the operation ID is `id`.
+    fn list_sent_copies(
+        &mut self,
+        topic: Topic,
+        id: OperationId,
+        draft: &Draft,
+    ) -> Result<Vec<StoredMessage>, Error> {
+        let identity = DraftIdentity {
+            topic,
+            author: self.get_signer()?.as_local().to_author(),
+            operation_id: id,
+            class: draft.class,
+            parent: draft.get_parent(),
+            content: &draft.to_content(Vec::new()),
+        };
+        self.list_copies(&identity)
     }
 }
 

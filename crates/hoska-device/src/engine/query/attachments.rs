@@ -77,19 +77,48 @@ impl Transaction<'_> {
         }
         // A full device stores no chunk, and needs its reserve for urgent messages.
         self.priority = Priority::Ordinary;
-        for &chunk_id in
-            downloads.iter().filter(|_| requests_chunks).flat_map(|(missing_ids, _)| missing_ids)
-        {
+        for (missing_ids, _) in downloads.iter().filter(|_| requests_chunks) {
+            self.request_chunks(topic, missing_ids)?;
+        }
+        let progress =
+            downloads.iter().map(|(missing_ids, count)| (count - missing_ids.len(), *count));
+        let (received_count, chunk_count) = progress.max().unwrap_or_default();
+        Ok(AttachmentContent::Partial { received_count, chunk_count })
+    }
+
+    /// Returns whether the file of the message `id` is `expected`. If chunks of `manifest` are
+    /// missing, it requests them and returns `None`.
+    pub fn compare_attachment(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        manifest: &Attachment,
+        expected: &[u8],
+    ) -> Result<Option<bool>, Error> {
+        let result = self.list_missing_chunks(id, manifest).and_then(|missing_ids| {
+            self.request_chunks(topic, &missing_ids)?;
+            missing_ids
+                .is_empty()
+                .then(|| self.assemble_file(topic, id, manifest.clone()))
+                .transpose()
+        });
+        let is_equal =
+            |file| matches!(file, AttachmentContent::Complete(bytes) if bytes == expected);
+        match result {
+            Err(Error::InvalidArgument { .. }) => Ok(Some(false)),
+            result => Ok(result?.map(is_equal)),
+        }
+    }
+
+    fn request_chunks(&mut self, topic: Topic, chunk_ids: &[EventId]) -> Result<(), Error> {
+        for &chunk_id in chunk_ids {
             if self.is_pruned(chunk_id)? {
                 self.gate.request_payload(chunk_id, topic)?;
             } else {
                 self.gate.request_for_caller(chunk_id, topic)?;
             }
         }
-        let progress =
-            downloads.iter().map(|(missing_ids, count)| (count - missing_ids.len(), *count));
-        let (received_count, chunk_count) = progress.max().unwrap_or_default();
-        Ok(AttachmentContent::Partial { received_count, chunk_count })
+        Ok(())
     }
 
     /// Returns true if each manifest of the message `id` lacks a chunk that relays have deleted.

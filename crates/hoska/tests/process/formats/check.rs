@@ -88,7 +88,7 @@ pub fn check_fixtures(source: &Path, detects_copies: bool) {
 }
 
 /// Makes a copy of a store before version 4 look like its original, which is older than its draft.
-fn postdate_draft(directory: &Path) {
+pub fn postdate_draft(directory: &Path) {
     let store = rusqlite::Connection::open(directory.join("device.db")).unwrap();
     store
         .set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
@@ -196,6 +196,6 @@ fn import_export(device: &DeviceProcess, root: &Path) {
     device.wait_for_cascade();
 }
 
-fn start_device(directory: &Path, is_offline: bool) -> DeviceProcess {
+pub fn start_device(directory: &Path, is_offline: bool) -> DeviceProcess {
     DeviceProcess::start(get_binary(), directory, is_offline).unwrap()
 }

@@ -16,6 +16,7 @@
 //! | `expected.json` | What the version that wrote them showed for each, and a contact, link request, recovery key and cursor |
 
 mod check;
+mod copies;
 mod snapshot;
 mod texts;
 mod versions;
