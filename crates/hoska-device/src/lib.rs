@@ -17,7 +17,7 @@ pub mod transfer;
 pub use engine::backup::BackupSecret;
 pub use engine::{
     Admission, Committed, DeletionCursor, Engine, Environment, ExportCursor, GroupCommitter,
-    Limits, StagedStore, UsageScan,
+    Limits, STORE_FORMAT_VERSION, StagedStore, UsageScan,
 };
 pub use error::{Error, ErrorCategory};
 pub use hoska_group::UserLog;

@@ -16,7 +16,7 @@ struct CompositionFields {
     #[uniffi(default)]
     location: Option<Location>,
     #[uniffi(default)]
-    excluded_user_ids: Vec<UserId>,
+    excluded_user_ids: Option<Vec<UserId>>,
 }
 
 #[uniffi::remote(Record)]

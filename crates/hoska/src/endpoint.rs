@@ -11,7 +11,7 @@ use hoska_relay::files::read_json;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::Error;
+use crate::{Error, ErrorCode};
 
 /// The name of the file in a data directory.
 pub const ENDPOINT_FILE: &str = "api.json";
@@ -23,6 +23,14 @@ pub struct Endpoint {
     pub url: String,
     /// The bearer token. Every start of a device generates a new one.
     pub token: String,
+    /// The device's [`get_program_version`]. Earlier releases do not write it.
+    #[serde(default)]
+    pub version: String,
+}
+
+/// Returns the release of this program and the version of its device store.
+pub fn get_program_version() -> String {
+    format!("{}+store.{}", env!("CARGO_PKG_VERSION"), hoska_device::STORE_FORMAT_VERSION)
 }
 
 /// Holds the lock on an endpoint file, and removes the file when it is dropped.
@@ -41,6 +49,16 @@ impl Endpoint {
             Err(TryLockError::Error(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(TryLockError::Error(error)) => Err(Error::for_path(&path)(error)),
         }
+    }
+
+    /// Fails unless the device has this program's version. Another one ignores the fields that it
+    /// does not know, such as a backup's passphrase.
+    pub fn check_version(&self) -> Result<(), Error> {
+        let expected = get_program_version();
+        let message = format!(
+            "the running `hoska device` does not have this program's version {expected}; restart it"
+        );
+        (self.version == expected).then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))
     }
 
     /// Returns a new link that opens the web client once. A browser's history keeps the link, so it
@@ -80,7 +98,8 @@ mod tests {
     fn file_is_locked_from_the_moment_that_it_appears() {
         for _ in 0..20 {
             let directory = tempfile::tempdir().unwrap();
-            let endpoint = Endpoint { url: "url".into(), token: "token".into() };
+            let endpoint =
+                Endpoint { url: "url".into(), token: "token".into(), version: String::new() };
             std::thread::scope(|scope| {
                 let publisher = scope.spawn(|| endpoint.publish(directory.path()).unwrap());
                 while !directory.path().join(ENDPOINT_FILE).exists() && !publisher.is_finished() {}

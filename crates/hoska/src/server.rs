@@ -44,6 +44,7 @@ impl Server {
             Error::from(error).add_context(format_args!("cannot listen on port {port}"))
         })?;
         let endpoint = Endpoint {
+            version: crate::endpoint::get_program_version(),
             url: format!("http://{}", listener.local_addr()?),
             token: hex::encode(rand::random::<[u8; 32]>()),
         };

@@ -47,38 +47,25 @@ impl Engine {
     ) -> Result<Composition, Error> {
         self.transact(|transaction| {
             let stored = transaction.get_composition(group_id)?;
-            if stored.fields != *fields {
-                check_version(&stored, expected_version)?;
-            }
-            let mut unseen_users = transaction.list_users_added_during_edit(group_id)?;
-            unseen_users.retain(|user| {
-                expected_version.is_none() && !fields.excluded_user_ids.contains(user)
-            });
-            transaction.store_composition_fields(group_id, fields)?;
-            transaction.end_edit_if_empty(group_id)?;
-            if transaction.find_known_users(group_id)?.is_some() {
-                transaction.store_known_users(group_id, &unseen_users)?;
-            }
-            transaction.get_composition(group_id)
-        })
-    }
-
-    /// Like [`Self::update_composition`], but it keeps the stored `excluded_user_ids` and ignores those
-    /// of `fields`. It does not count as having listed a user who was added during an edit.
-    pub fn update_composition_content(
-        &mut self,
-        group_id: GroupId,
-        mut fields: CompositionFields,
-        expected_version: Option<&str>,
-    ) -> Result<Composition, Error> {
-        self.transact(|transaction| {
-            let stored = transaction.get_composition(group_id)?;
-            fields.excluded_user_ids.clone_from(&stored.fields.excluded_user_ids);
+            // The stored list belongs to the content, and ends with it.
+            let is_empty = *fields == CompositionFields::default() && stored.files.is_empty();
+            let requested_ids = fields.excluded_user_ids.clone().or(is_empty.then(Vec::new));
+            let excluded_user_ids =
+                requested_ids.clone().or(stored.fields.excluded_user_ids.clone());
+            let excluded_user_ids = excluded_user_ids.filter(|ids| !ids.is_empty());
+            let fields = CompositionFields { excluded_user_ids, ..fields.clone() };
             if stored.fields != fields {
                 check_version(&stored, expected_version)?;
             }
+            let mut unseen_users = transaction.list_users_added_during_edit(group_id)?;
             transaction.store_composition_fields(group_id, &fields)?;
             transaction.end_edit_if_empty(group_id)?;
+            if let Some(ids) = requested_ids
+                && transaction.find_known_users(group_id)?.is_some()
+            {
+                unseen_users.retain(|user| expected_version.is_none() && !ids.contains(user));
+                transaction.store_known_users(group_id, &unseen_users)?;
+            }
             transaction.get_composition(group_id)
         })
     }
@@ -151,11 +138,9 @@ impl Engine {
             let is_same_conversation = transaction.is_same_conversation(topic, source)?;
             if is_same_conversation {
                 fields.parent = fields.parent.or(draft.get_parent());
-                fields
-                    .excluded_user_ids
-                    .extend(transaction.list_later_users(source, operation_id)?);
-                fields.excluded_user_ids.sort();
-                fields.excluded_user_ids.dedup();
+                let mut ids = BTreeSet::from_iter(fields.excluded_user_ids.into_iter().flatten());
+                ids.extend(transaction.list_later_users(source, operation_id)?);
+                fields.excluded_user_ids = (!ids.is_empty()).then(|| Vec::from_iter(ids));
             }
             fields.urgent |= draft.is_urgent();
             if !fields.text.is_empty() && !draft.text.is_empty() {
@@ -212,17 +197,17 @@ impl Transaction<'_> {
                     longitude,
                     accuracy_meters,
                 }),
-                excluded_user_ids: Vec::new(),
+                excluded_user_ids: None,
             };
             Ok((fields, row.get::<_, Option<Vec<u8>>>("excluded_users")?))
         })?;
         let (mut fields, excluded_users) = fields.unwrap_or_default();
-        if let Some(bytes) = excluded_users {
-            fields.excluded_user_ids = decode(&bytes)?;
-        }
+        let mut ids: Vec<UserId> =
+            excluded_users.map(|it| decode(&it)).transpose()?.unwrap_or_default();
         let mut added_users = self.list_users_added_during_edit(topic)?;
-        added_users.retain(|user| !fields.excluded_user_ids.contains(user));
-        fields.excluded_user_ids.extend(added_users);
+        added_users.retain(|user| !ids.contains(user));
+        ids.extend(added_users);
+        fields.excluded_user_ids = (!ids.is_empty()).then_some(ids);
         let query = "SELECT number, name, media_type, length(bytes) FROM composition_files
                      WHERE topic = ? ORDER BY number";
         let files = self.gate.query_all(query, [topic.0], |row| {
@@ -245,7 +230,8 @@ impl Transaction<'_> {
         self.get_joined_group(topic)?;
         let CompositionFields { text, parent, urgent, location, excluded_user_ids } = fields;
         check_message(text, *location)?;
-        check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
+        let excluded_count = excluded_user_ids.as_ref().map_or(0, Vec::len);
+        check_length("excluded_user_ids", excluded_count, MAX_EXCLUDED_USER_COUNT)?;
         if *fields == CompositionFields::default() {
             self.gate.execute("DELETE FROM compositions WHERE topic = ?", [topic.0])?;
             return Ok(());
@@ -260,7 +246,7 @@ impl Transaction<'_> {
                 location.map(|location| location.latitude),
                 location.map(|location| location.longitude),
                 location.and_then(|location| location.accuracy_meters),
-                (!excluded_user_ids.is_empty()).then(|| codec::encode(excluded_user_ids)),
+                excluded_user_ids.as_ref().map(codec::encode),
             ),
         )?;
         Ok(())
@@ -318,8 +304,10 @@ impl Transaction<'_> {
     ) -> Result<Vec<OperationId>, Error> {
         let CompositionSend { fields, file_ids, idempotency_key, group_id, expected_version } =
             request;
-        let CompositionFields { mut text, parent, urgent, location, mut excluded_user_ids } =
-            fields;
+        let CompositionFields { mut text, parent, urgent, location, excluded_user_ids } = fields;
+        let stored = self.get_composition(topic)?;
+        let mut excluded_user_ids =
+            excluded_user_ids.or(stored.fields.excluded_user_ids.clone()).unwrap_or_default();
         check_length("excluded_user_ids", excluded_user_ids.len(), MAX_EXCLUDED_USER_COUNT)?;
         check_length("file_ids", file_ids.len(), MAX_COMPOSITION_FILE_COUNT)?;
         let destination = group_id.unwrap_or(topic);
@@ -350,7 +338,6 @@ impl Transaction<'_> {
             }
             _ => {}
         }
-        let stored = self.get_composition(topic)?;
         check_version(&stored, expected_version.as_deref())?;
         excluded_user_ids.extend(self.list_users_added_during_edit(topic)?);
         self.check_not_added(destination, &excluded_user_ids)?;

@@ -71,6 +71,7 @@ pub use self::storage::{DeletionCursor, UsageScan};
 use self::store::database::{self, Workload};
 use self::store::redo_log::RedoLog;
 use self::store::reserve::{Priority, Reserve};
+pub use self::store::schema::FORMAT_VERSION as STORE_FORMAT_VERSION;
 use self::store::{decode, sqlite};
 use crate::model::Sequence;
 use crate::{Error, ErrorCategory};

@@ -1,6 +1,6 @@
 //! What the user has entered in a group's composer and not sent yet.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Attachment, EventId, GroupId, Location, UserId};
 
@@ -24,7 +24,10 @@ pub struct CompositionFields {
     pub location: Option<Location>,
     /// The users whose queued additions an edited draft preceded, or this user for a queued leave. A
     /// send goes ahead of those changes, and is refused if one of the users has been added.
-    pub excluded_user_ids: Vec<UserId>,
+    ///
+    /// A request without it keeps the stored list, and only a list replaces that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excluded_user_ids: Option<Vec<UserId>>,
 }
 
 /// A file in a composition.
@@ -44,6 +47,7 @@ pub struct CompositionFile {
 pub struct Composition {
     /// Everything but the files.
     #[serde(flatten)]
+    #[serde(serialize_with = "serialize_fields", deserialize_with = "deserialize_fields")]
     pub fields: CompositionFields,
     /// The files, in the order in which they were attached.
     pub files: Vec<CompositionFile>,
@@ -70,4 +74,22 @@ pub struct CompositionSend {
     /// Refuses the send unless the stored composition has this `version`.
     #[serde(default)]
     pub expected_version: Option<String>,
+}
+
+/// In JSON, a stored composition without excluded users has an empty list.
+fn serialize_fields<S: Serializer>(
+    fields: &CompositionFields,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut fields = fields.clone();
+    fields.excluded_user_ids.get_or_insert_default();
+    fields.serialize(serializer)
+}
+
+fn deserialize_fields<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<CompositionFields, D::Error> {
+    let mut fields = CompositionFields::deserialize(deserializer)?;
+    fields.excluded_user_ids.take_if(|ids| ids.is_empty());
+    Ok(fields)
 }

@@ -1,9 +1,9 @@
 //! Splits a byte stream into lines, and commits their events in batches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use hoska_wire::Envelope;
+use hoska_wire::{Class, Envelope};
 use tokio::task::JoinHandle;
 
 use super::completeness::{Completeness, Verdict};
@@ -18,6 +18,8 @@ pub const MAX_REPORTED_LINES: usize = 20;
 /// An import commits once it has buffered this many events or bytes.
 const COMMIT_EVENT_COUNT: usize = 4096;
 const COMMIT_BYTE_COUNT: usize = 2 << 20;
+/// The most bytes of refused messages that an import keeps for the urgent replies in later batches.
+const MAX_REFUSED_BYTE_COUNT: usize = 32 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Writes NDJSON into a device. It parses one batch while the previous one commits, and needs a
@@ -26,13 +28,24 @@ pub struct Importer {
     device: Device,
     decoder: Decoder,
     commit: Option<JoinHandle<Result<ImportCounts, Error>>>,
+    /// The messages in the batch of `commit`.
+    pending_messages: Vec<Envelope>,
+    /// The messages of the latest batches that a full store has refused, oldest first.
+    refused_batches: VecDeque<Vec<Envelope>>,
     storage_error: Option<Error>,
 }
 
 impl Importer {
     /// Starts an import.
     pub fn new(device: Device) -> Self {
-        Self { device, decoder: Decoder::default(), commit: None, storage_error: None }
+        Self {
+            device,
+            decoder: Decoder::default(),
+            commit: None,
+            pending_messages: Vec::new(),
+            refused_batches: VecDeque::new(),
+            storage_error: None,
+        }
     }
 
     /// Imports the next bytes. A line may span chunks.
@@ -51,6 +64,7 @@ impl Importer {
         self.decoder.finish();
         self.start_commit().await?;
         self.wait_for_commit().await?;
+        self.import_refused_ancestors().await?;
         let own_network = read_network_id(&self.device).await?;
         if self.decoder.networks.iter().any(|&network| network != own_network) {
             self.decoder.report.defect = Some(Defect::from_other_network());
@@ -59,10 +73,35 @@ impl Importer {
         self.storage_error.map_or(Ok(self.decoder.report), Err)
     }
 
+    fn keep_refused_messages(&mut self) {
+        let messages = mem::take(&mut self.pending_messages);
+        self.refused_batches.extend((!messages.is_empty()).then_some(messages));
+        while self.refused_batches.iter().flatten().map(|it| it.bytes().len()).sum::<usize>()
+            > MAX_REFUSED_BYTE_COUNT
+        {
+            self.refused_batches.pop_front();
+        }
+    }
+
+    /// Offers the refused messages again, latest first. A full store takes those that held replies wait for.
+    async fn import_refused_ancestors(&mut self) -> Result<(), Error> {
+        while let Some(batch) = self.refused_batches.pop_back() {
+            match self.device.call(move |engine| engine.import(batch)).await {
+                Err(error) if error.category() != ErrorCategory::StorageFull => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     async fn start_commit(&mut self) -> Result<(), Error> {
         self.wait_for_commit().await?;
         let (device, batch) = (self.device.clone(), self.decoder.take_batch());
         if !batch.is_empty() {
+            let messages = batch
+                .iter()
+                .filter(|it| matches!(it.header().class, Class::Urgent | Class::Message));
+            self.pending_messages = messages.cloned().collect();
             let commit = async move { device.call(move |engine| engine.import(batch)).await };
             self.commit = Some(tokio::spawn(commit));
         }
@@ -75,6 +114,7 @@ impl Importer {
                 // A full store still takes the control and urgent events of later batches.
                 Err(error) if error.category() == ErrorCategory::StorageFull => {
                     self.storage_error = Some(error);
+                    self.keep_refused_messages();
                     return Ok(());
                 }
                 result => result?,
@@ -170,7 +210,7 @@ impl Decoder {
 
 #[cfg(test)]
 mod tests {
-    use hoska_wire::{Class, EventId, Header, Seal, Topic};
+    use hoska_wire::{EventId, Header, Seal, Topic};
 
     use super::*;
     use crate::transfer::export::Encoder;

@@ -18,7 +18,7 @@ fn build_fields(parent: EventId) -> CompositionFields {
         parent,
         urgent: true,
         location,
-        excluded_user_ids: Vec::new(),
+        excluded_user_ids: None,
     }
 }
 
@@ -227,6 +227,7 @@ fn edited_draft_needs_consent_for_a_user_who_joined_during_the_edit() {
     let group = alice.create_group_with(&mut []);
     let edited = alice.queue_draft(group, build_message("edited"));
     let fields = alice.edit_operation(edited, None).unwrap().fields;
+    let fields = CompositionFields { excluded_user_ids: Some(Vec::new()), ..fields };
     alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
     bob.pull(&mut alice);
     let error = send_stored_composition(&mut alice, group, "key").unwrap_err();
@@ -287,4 +288,21 @@ fn edited_draft_stays_behind_an_addition_that_is_repeated_after_it() {
     carol.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["for bob"]);
     assert!(carol.get_texts(group).is_empty());
+}
+
+#[test]
+fn edited_draft_stays_ahead_of_an_addition_if_the_caller_omits_the_excluded_users() {
+    let [mut alice, mut dana] = ["alice", "dana"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let operation_id = alice.queue_draft(group, build_message("secrte"));
+    alice.add_members(group, &[dana.get_contact()], Role::Member).unwrap();
+    alice.edit_operation(operation_id, None).unwrap();
+    let fields = CompositionFields { text: "secret".into(), ..CompositionFields::default() };
+    alice.set_composition(group, &fields).unwrap();
+    alice
+        .send_composition(group, CompositionSend { fields, ..CompositionSend::default() })
+        .unwrap();
+    alice.send_text(group, "welcome");
+    dana.pull(&mut alice);
+    assert_eq!(dana.get_texts(group), ["welcome"]);
 }

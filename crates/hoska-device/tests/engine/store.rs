@@ -111,3 +111,22 @@ fn full_store_keeps_the_parent_of_an_urgent_reply_whose_key_comes_later() {
     }
     bob.get_message(group, reply).unwrap();
 }
+
+#[test]
+fn thread_of_an_urgent_reply_leaves_half_of_the_reserve_for_urgent_messages() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    bob.set_storage_limit(Some(0)).unwrap();
+    let (message, mut parent) = (build_message(&"x".repeat(MAX_TEXT_LENGTH)), None);
+    for index in (0..80).rev() {
+        parent =
+            Some(alice.send(group, NewMessage { urgent: index == 0, parent, ..message.clone() }));
+    }
+    // A connected device requests each ancestor after its child.
+    alice.export().into_iter().rev().for_each(|event| drop(bob.import(vec![event])));
+    for _ in 0..10 {
+        let id = alice.send(group, NewMessage { urgent: true, ..message.clone() });
+        bob.import(vec![withhold(alice.export(), id).1]).unwrap();
+        bob.get_message(group, id).unwrap();
+    }
+}

@@ -5,5 +5,6 @@
 mod backups;
 mod calls;
 mod fixture;
+mod imports;
 mod lan;
 mod relays;

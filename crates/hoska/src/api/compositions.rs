@@ -4,11 +4,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::NoContent;
+use hoska_device::Device;
 use hoska_device::model::{
     Composition, CompositionFields, CompositionFile, CompositionSend, GroupId, MAX_ATTACHMENT_SIZE,
-    NewFile, OperationId, UserId,
+    NewFile, OperationId,
 };
-use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -56,24 +56,6 @@ struct FileRemovalOptions {
     keep_exclusions: bool,
 }
 
-/// A request body whose `excluded_user_ids` may be absent. Only an explicit list replaces the stored
-/// one, or a client that does not know the field would send an edited draft to later joiners.
-#[derive(Deserialize)]
-struct OptionalExclusions<T> {
-    excluded_user_ids: Option<Vec<UserId>>,
-    #[serde(flatten)]
-    rest: T,
-}
-
-fn resolve_exclusions(
-    engine: &mut Engine,
-    group_id: GroupId,
-    excluded_user_ids: Option<Vec<UserId>>,
-) -> Result<Vec<UserId>, hoska_device::Error> {
-    excluded_user_ids
-        .map_or_else(|| Ok(engine.get_composition(group_id)?.fields.excluded_user_ids), Ok)
-}
-
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_composition, set_composition))
@@ -109,19 +91,10 @@ async fn set_composition(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
     Query(VersionCondition { expected_version }): Query<VersionCondition>,
-    JsonBody(body): JsonBody<OptionalExclusions<CompositionFields>>,
+    JsonBody(fields): JsonBody<CompositionFields>,
 ) -> Result<Json<Composition>, Error> {
     let update = device.call(move |engine| {
-        // The stored list belongs to the content, and ends with it.
-        let is_empty = body.rest == CompositionFields::default()
-            && engine.get_composition(group_id)?.files.is_empty();
-        let requested_ids = body.excluded_user_ids.or(is_empty.then(Vec::new));
-        let expected_version = expected_version.as_deref();
-        let Some(excluded_user_ids) = requested_ids else {
-            return engine.update_composition_content(group_id, body.rest, expected_version);
-        };
-        let fields = CompositionFields { excluded_user_ids, ..body.rest };
-        engine.update_composition(group_id, &fields, expected_version)
+        engine.update_composition(group_id, &fields, expected_version.as_deref())
     });
     Ok(Json(update.await?))
 }
@@ -180,7 +153,7 @@ async fn remove_composition_file(
     let removal = device.call(move |engine| {
         engine.remove_composition_file(group_id, &file_id)?;
         let Composition { mut fields, files, .. } = engine.get_composition(group_id)?;
-        let has_exclusions = !std::mem::take(&mut fields.excluded_user_ids).is_empty();
+        let has_exclusions = fields.excluded_user_ids.take().is_some();
         let is_empty = files.is_empty() && fields == CompositionFields::default();
         if has_exclusions && is_empty && !keep_exclusions {
             engine.set_composition(group_id, &fields)?;
@@ -202,14 +175,11 @@ async fn remove_composition_file(
 async fn send_composition(
     State(device): State<Device>,
     Path(group_id): Path<GroupId>,
-    JsonBody(body): JsonBody<OptionalExclusions<CompositionSend>>,
+    JsonBody(request): JsonBody<CompositionSend>,
 ) -> Result<Json<SentBatch>, Error> {
-    let OptionalExclusions { excluded_user_ids, rest: mut request } = body;
     let destination = request.group_id.unwrap_or(group_id);
-    let send = run_send(&device, destination, move |engine| {
-        request.fields.excluded_user_ids = resolve_exclusions(engine, group_id, excluded_user_ids)?;
-        engine.send_composition(group_id, request)
-    });
+    let send =
+        run_send(&device, destination, move |engine| engine.send_composition(group_id, request));
     let (operation_ids, warning) = send.await?;
     Ok(Json(SentBatch { operation_ids, warning }))
 }

@@ -78,6 +78,7 @@ impl DataDirectory {
         match self.open()? {
             Access::Store(engine) => Connection::embed(*engine),
             Access::Device(endpoint) => {
+                endpoint.check_version()?;
                 Ok(Connection { client: Client::new(endpoint), embedded_device: None })
             }
         }

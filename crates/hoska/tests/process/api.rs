@@ -26,7 +26,7 @@ fn send_request(
     headers: &[(&'static str, &str)],
     body: &str,
 ) -> Response<Body> {
-    let (Endpoint { url, token }, (method, path)) =
+    let (Endpoint { url, token, .. }, (method, path)) =
         (device.endpoint(), request_line.split_once(' ').unwrap());
     let builder = Request::builder().method(method).uri(format!("{url}{path}"));
     let mut request =

@@ -188,6 +188,20 @@ fn command_sends_nothing_to_the_port_of_a_killed_device() {
 }
 
 #[test]
+fn command_refuses_a_running_device_of_another_version() {
+    let fixture = Fixture::start(2);
+    let device = fixture.start_user("alice", OFFLINE);
+    let Endpoint { url, token, .. } = device.endpoint();
+    // Writing in place keeps the device's lock.
+    let earlier_endpoint = serde_json::json!({ "url": url, "token": token });
+    fs::write(device.data_directory.join(ENDPOINT_FILE), earlier_endpoint.to_string()).unwrap();
+    let backup = fixture.get_path("backup");
+    run_command(&device.data_directory, &["backup", format_path(&backup)])
+        .expect_failure(5, "restart it");
+    assert!(!backup.exists());
+}
+
+#[test]
 fn errors_name_their_cause_and_have_distinct_exit_codes() {
     let fixture = Fixture::start(2);
     let (alice, _) = create_store(&fixture, "alice", &["--name", "Alice"]);

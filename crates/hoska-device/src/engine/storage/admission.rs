@@ -10,6 +10,14 @@ use crate::engine::store::database;
 use crate::engine::store::reserve::{Priority, RESERVE_SIZE};
 use crate::{Error, ErrorCategory};
 
+/// Returns how much of the reserve a commit of the essential events `envelopes` may use.
+fn select_priority<'a>(mut envelopes: impl Iterator<Item = &'a Envelope>) -> Priority {
+    match envelopes.any(|envelope| envelope.header().class > Class::Urgent) {
+        true => Priority::Dependency,
+        false => Priority::Essential,
+    }
+}
+
 impl Engine {
     /// Refuses ordinary events and sends, as on a full disk, when the store would grow beyond
     /// `max_bytes`. The reserve of 4 MiB for control and urgent events is additional.
@@ -17,6 +25,7 @@ impl Engine {
         let size = database::get_size(&self.connection)?;
         let hard_limit = max_bytes.map(|limit| limit.max(size).saturating_add(RESERVE_SIZE));
         database::set_size_limit(&self.connection, hard_limit)?;
+        self.reserve.hard_size_limit = hard_limit;
         (self.reserve.size_limit, self.reserve.size_at_refusal) = (max_bytes, None);
         Ok(())
     }
@@ -38,7 +47,8 @@ impl Engine {
         };
         let (mut essential, is_rest_stored) = self.select_essential(&envelopes)?;
         if is_rest_stored {
-            match commit(self, envelopes.clone(), Priority::Essential) {
+            let selected = envelopes.iter().filter(|envelope| essential.contains(&envelope.id()));
+            match commit(self, envelopes.clone(), select_priority(selected)) {
                 Err(error) if has_ordinary && error.category() == ErrorCategory::StorageFull => {}
                 result => return result,
             }
@@ -57,7 +67,9 @@ impl Engine {
                 essential.contains(&envelope.id())
                     && (!has_urgent || envelope.header().class <= Class::Urgent)
             });
-            commit(self, selected.collect(), Priority::Essential)?;
+            let selected = Vec::from_iter(selected);
+            let priority = select_priority(selected.iter());
+            commit(self, selected, priority)?;
             // A reply that waits for its key does not wait for its parent yet.
             essential =
                 envelopes.iter().map(Envelope::id).filter(|id| essential.contains(id)).collect();

@@ -18,7 +18,7 @@ mod retention;
 mod revocations;
 pub(super) mod row_cache;
 pub mod saving;
-mod schema;
+pub mod schema;
 pub mod sqlite;
 mod unverified_imports;
 

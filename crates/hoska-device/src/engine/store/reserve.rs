@@ -22,6 +22,8 @@ const FILE_NAME: &str = "reserve";
 pub const RESERVE_SIZE: u64 = 4 << 20;
 /// The part of the reserve that remains for the WAL of transactions that add no page.
 const DELETION_SIZE: u64 = 1 << 20;
+/// The part of the reserve that the ancestors of urgent replies may use.
+const DEPENDENCY_SIZE: u64 = (RESERVE_SIZE - DELETION_SIZE) / 2;
 /// The file never grows into the last free bytes, which the application needs to start.
 const SLACK_SIZE: u64 = 64 << 10;
 /// Live commits leave less than this in the WAL, so they never resize the file.
@@ -41,6 +43,8 @@ const MAX_PROBED_SIZE: u64 = 2 * MIN_ERASURE_SIZE;
 pub enum Priority {
     /// None: files, and messages that are not urgent.
     Ordinary,
+    /// Up to [`DEPENDENCY_SIZE`]: ordinary events that held events wait for. A thread has any length.
+    Dependency,
     /// All but [`DELETION_SIZE`]: control and urgent events, read state and bookkeeping.
     Essential,
     /// All of it.
@@ -65,6 +69,8 @@ pub struct Reserve {
     /// `None` if the store is not on a disk, or if the disk has no room for another file.
     file: Option<File>,
     pub size_limit: Option<u64>,
+    /// The limit including the reserve.
+    pub hard_size_limit: Option<u64>,
     /// As of the last measured transaction.
     pub space: Space,
     /// The live messages that have arrived since then.
@@ -146,6 +152,7 @@ impl Reserve {
             database_path: directory.join(database::FILE_NAME),
             file,
             size_limit: None,
+            hard_size_limit: None,
             space: Space::default(),
             unmeasured_size: 0,
             size_at_refusal: None,
@@ -281,6 +288,12 @@ impl Reserve {
             Priority::Ordinary => {
                 remaining_size >= space.get_protected_size()
                     && self.size_limit.is_none_or(|limit| space.store_size <= limit)
+            }
+            Priority::Dependency => {
+                remaining_size >= space.get_protected_size() - DEPENDENCY_SIZE
+                    && self.hard_size_limit.is_none_or(|limit| {
+                        space.store_size + RESERVE_SIZE - DEPENDENCY_SIZE <= limit
+                    })
             }
             Priority::Essential => remaining_size >= DELETION_SIZE,
             Priority::Deletion => true,
