@@ -1,6 +1,6 @@
 # A LAN message is late behind hung relays
 
-Rank 3. Status: fixed. It was a regression of `71b28aa`, which closed a leak.
+Rank 3. Status: open. It is the cost of `71b28aa`, which closed a leak.
 
 **Found by** an independent tester (a model) of that change.
 
@@ -8,12 +8,10 @@ Rank 3. Status: fixed. It was a regression of `71b28aa`, which closed a leak.
 
 **Cause.** Every pending handshake counted as progress, also one that had been unanswered for half a minute.
 
-**Fix.** If a handshake was overdue just before the draft, the wait is at most 8.5 s, as after a start. A hung relay that resumes answers the pending handshakes
-in half a round trip. A first acceptance after an outage still extends the wait in full, so the leak of a slow uplink that returns stays closed.
+**Failed fix.** If a handshake was overdue just before the draft, the wait was limited to 8.5 s. A review (by a model) found that this also cut off the slow handshake
+of a relay that had just restarted. The reset of a pending handshake then lifted the limit. But beside another hung relay, or without a reset, a round trip above 3.4 s
+still let the device seal for a removed member. The limit was removed, because a leak is worse than a delivery that is 0.8 s late.
 
-**Regression.** A review (by a model) found that the limit also cut off the slow handshake of a relay that had just restarted. The reset of a pending
-handshake now lifts it (`peers_do_not_stand_in_for_hung_relays_that_have_restarted`).
+**Why no rule keeps both promises.** A hung relay and one that has restarted both accept the connection. They differ only when the second ends its handshake.
 
-**Cost.** While another relay is still hung, or if no reset arrives, a new handshake must end in 8.5 s. That needs a round trip below about 3.4 s.
-
-**Tests.** `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung`, and `repro/sync/lan_message_is_late_behind_hung_relays`.
+**Tests.** The expected failures `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung` and `repro/sync/lan_message_is_late_behind_hung_relays`.

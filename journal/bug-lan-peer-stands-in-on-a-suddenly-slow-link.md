@@ -10,6 +10,10 @@ Rank 1. Status: narrowed. The rest is a case of [K13](bug-cut-off-sender-seals-f
 those that the draft had started. The first attempts to two relays after a draft are now kept for the whole wait
 (`attempt_that_follows_a_draft_is_kept_until_peers_stand_in`). That costs up to two more pending connections per waiting group, and twelve in all.
 
+A relay that returned beside a hung one had only 3.4 s. One cause was a [limit on the wait](bug-lan-message-is-late-behind-hung-relays.md), which is gone. The other was that the
+wait followed the fastest acceptance, which the hung relay had given long before. It now follows the slowest one since the draft
+(`peers_do_not_stand_in_for_a_relay_that_returns_beside_a_hung_one`).
+
 **Evidence of unreachability.**
 
 | Candidate | Why it does not suffice |

@@ -9,6 +9,7 @@ Rows: new, rank 1. Status: fixed.
 | A message that was written just after the uplink had returned was sealed for a removed member. | LAN peers stood in until a new handshake had ended. | A group's first waiting draft ends the backoffs. Peers confirm that group once the attempts since then have failed. |
 | The same after a suspension of 1 s, during which a partition had ended | The expired fallback survived the suspension, so one incomplete relay allowed sealing. | A suspension restarts the fallbacks, the timeouts of paths and the attempts. |
 | Sealing continued for up to 9 s after a further relay had connected. | The fallback's sync time stayed valid. | A new connection revokes it. |
+| By reading: a device with an old draft joins a network that has both a LAN peer and an uplink. | The attempts since the draft had failed long before, and the peer answers first. | The first bytes of a peer after 6 s without any restart the wait of every group. |
 
 A draft that joins an earlier one of its group shares that one's wait. The earlier one was written during the outage, and reaches the same members.
 
@@ -18,4 +19,4 @@ A draft that joins an earlier one of its group shares that one's wait. The earli
 also runs while a topic has no confirmation.
 
 **Tests.** `peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays`, `other_relays_are_dialed_again_after_a_short_suspension_in_a_partition`,
-`new_connection_ends_the_sealing_without_a_confirmation`. Scripts: `sync/lan_peer_stands_in_after_the_uplink_returns`, `history/fallback_survives_a_short_suspension`.
+`new_connection_ends_the_sealing_without_a_confirmation`, `first_peer_does_not_stand_in_on_the_failed_attempts_for_an_earlier_draft`. Scripts: `sync/lan_peer_stands_in_after_the_uplink_returns`, `history/fallback_survives_a_short_suspension`.

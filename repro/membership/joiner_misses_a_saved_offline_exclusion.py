@@ -49,6 +49,7 @@ def run_exclusion(cluster: Cluster) -> tuple[object, object]:
     if not IS_CONTROL:
         admin.add_members(group_id, [carol])
     send_saved(admin, group_id, "second")
+    wait_for_membership([carol], group_id)
     wait_for_text([carol, mallory, phone], group_id, "second")
     for device in (admin, carol, mallory, other, phone):
         device.stop()

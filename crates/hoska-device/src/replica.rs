@@ -337,6 +337,9 @@ pub trait PeerReplica: Replica {
     /// Returns the inboxes of the devices that queued grants and links admit, by group.
     fn get_invitee_inboxes(&self) -> &BTreeMap<Topic, BTreeSet<Topic>>;
 
+    /// Makes all waiting drafts wait for new attempts to reach relays, before peers stand in for those.
+    fn restart_all_redials(&mut self);
+
     /// Like [`Replica::set_sync_time`], for all topics that are up to date with the peers.
     fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>);
 }

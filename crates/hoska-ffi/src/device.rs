@@ -21,13 +21,6 @@ impl Device {
     ) -> Result<T, HoskaError> {
         Ok(self.0.call(operation).await?)
     }
-
-    pub(crate) async fn exclude<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, HoskaError> {
-        Ok(self.0.exclude(operation).await?)
-    }
 }
 
 #[uniffi::export]
@@ -130,8 +123,7 @@ impl Device {
             let options = LeaveOptions { recovery_key, ..LeaveOptions::default() };
             return Ok(self.0.leave_group(group_id, options).await?);
         }
-        self.exclude(move |engine| engine.remove_member(group_id, user_id, recovery_key.as_deref()))
-            .await
+        Ok(self.0.remove_member(group_id, user_id).await?)
     }
 
     /// Removes a user from every group in which this user may, and returns those groups.

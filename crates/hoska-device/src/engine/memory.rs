@@ -70,6 +70,11 @@ pub struct Memory {
     pub redialed_groups: Option<BTreeSet<Topic>>,
     /// See [`Self::restart_redial`].
     pub groups_to_redial: BTreeSet<Topic>,
+    /// The groups whose redials have failed in this outage, since the latest call that waits for that. A
+    /// LAN peer can end a group's work, and with it its entry in `redialed_groups`, before the call polls.
+    pub groups_redialed_for_calls: BTreeSet<Topic>,
+    /// The groups with work from before the latest export's call that no export has done since.
+    pub groups_awaited_by_export: BTreeSet<Topic>,
     /// Set during [`super::Engine::run_with_sync_check`].
     pub has_sync_check: bool,
     /// The followed topics that [`Self::is_synced`] has found outdated.
@@ -131,6 +136,8 @@ impl Memory {
             are_relays_unreachable: false,
             redialed_groups: None,
             groups_to_redial: BTreeSet::new(),
+            groups_awaited_by_export: BTreeSet::new(),
+            groups_redialed_for_calls: BTreeSet::new(),
             has_sync_check: false,
             outdated_topics: RefCell::default(),
             peer_synced_topics: BTreeMap::new(),

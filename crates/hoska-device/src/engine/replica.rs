@@ -130,6 +130,10 @@ impl Replica for Engine {
     }
 
     fn set_redialed_groups(&mut self, groups: Option<BTreeSet<Topic>>) {
+        match groups.as_ref().filter(|_| self.memory.are_relays_unreachable) {
+            Some(groups) => self.memory.groups_redialed_for_calls.extend(groups),
+            None => self.memory.groups_redialed_for_calls.clear(),
+        }
         self.memory.redialed_groups = groups;
     }
 
@@ -356,6 +360,13 @@ impl PeerReplica for Engine {
 
     fn get_invitee_inboxes(&self) -> &BTreeMap<Topic, BTreeSet<Topic>> {
         &self.memory.invitee_inboxes
+    }
+
+    fn restart_all_redials(&mut self) {
+        self.memory.groups_redialed_for_calls.clear();
+        for topic in self.memory.groups_with_work.clone() {
+            self.memory.restart_redial(topic);
+        }
     }
 
     fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>) {

@@ -60,13 +60,14 @@ impl Exporter {
     /// Seals queued drafts, and starts an export of held events and of the feed after `after`.
     /// With `has_checksums`, which a file needs, an import detects damaged and missing lines.
     ///
-    /// It seals nothing ahead of reachable relays, and waits as [`Device::close_group`] does.
+    /// It seals nothing ahead of reachable relays, and waits as [`Device::close_group`] does. A draft
+    /// that is written meanwhile may stay queued.
     pub async fn start(
         device: Device,
         after: Sequence,
         has_checksums: bool,
     ) -> Result<Self, Error> {
-        device.restart_redials().await?;
+        device.call(Engine::request_export).await?;
         // One batch per call lets deliveries continue while many drafts are sealed. The bound
         // covers a catch-up or a sender that never pauses; `start_export` does what remains.
         for _ in 0..MAX_PREPARATION_STEPS {

@@ -1,6 +1,8 @@
 //! Devices that synchronize with each other and not with relays.
 
-use hoska_device::model::{AttachmentContent, NewFile, NewMessage, Order, Role};
+use std::time::{Duration, Instant};
+
+use hoska_device::model::{AttachmentContent, GroupId, NewFile, NewGroup, NewMessage, Order, Role};
 use hoska_device::replica::Replica;
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
 
@@ -211,4 +213,42 @@ async fn file_and_the_parent_from_before_the_grant_travel_without_relays() {
         matches!(content, AttachmentContent::Complete(bytes) if bytes == [7; 100_000])
     })
     .await;
+}
+
+fn create_two_members(fixture: &Fixture) -> (Engine, Engine, GroupId) {
+    let (mut ana, mut ben) = (fixture.create_engine("ana"), fixture.create_engine("ben"));
+    let contacts = Vec::from_iter(ben.get_identity().unwrap().contact);
+    let group = ana.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
+    let mut cursor = ana.start_export(0).unwrap();
+    ben.import(ana.read_export(&mut cursor).unwrap()).unwrap();
+    (ana, ben, group)
+}
+
+#[tokio::test]
+async fn closure_is_sealed_beside_a_peer_once_relays_are_unreachable() {
+    let fixture = Fixture::new();
+    let (ana, ben, group) = create_two_members(&fixture);
+    let ana = Device::start(ana, build_options(false, &[])).unwrap();
+    let ben = Device::start(ben, build_options(true, &[&ana])).unwrap();
+    send_messages(&ana, group, 1).await;
+    wait_for_messages(&ben, group, 1).await;
+    // On a loaded machine, a presumed suspension can restart the attempts.
+    wait_until(async || ana.close_group(group).await.is_ok()).await;
+    wait_until(async || ben.call(move |it| it.get_group_summary(group)).await.unwrap().is_closed)
+        .await;
+}
+
+#[tokio::test]
+async fn first_peer_does_not_stand_in_on_the_failed_attempts_for_an_earlier_draft() {
+    let fixture = Fixture::new();
+    let (ana, ben, group) = create_two_members(&fixture);
+    let ana = Device::start(ana, build_options(false, &[])).unwrap();
+    send_messages(&ana, group, 1).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+
+    // New attempts take 2.5 s if they are refused.
+    let start_time = Instant::now();
+    let ben = Device::start(ben, build_options(true, &[&ana])).unwrap();
+    wait_for_messages(&ben, group, 1).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(2));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_device::model::{EventKind, GroupId, LeaveOptions, NewGroup, Order, Role};
+use hoska_device::model::{EventKind, GroupId, LeaveOptions, NewGroup, Order, Role, UserId};
 use hoska_device::replica::Replica;
 use hoska_device::transfer::Exporter;
 use hoska_device::{
@@ -282,11 +282,11 @@ impl Connector for SlowConnector {
 async fn check_sealing_follows_removal(role: Role, seal: impl AsyncFnOnce(&Device, GroupId)) {
     let mut fixture = Fixture::new();
     fixture.start_relays();
-    let [creator, author, target] = ["creator", "author", "target"]
+    let [creator, author, target, junior] = ["creator", "author", "target", "junior"]
         .map(|name| fixture.start_device(name, DeviceOptions::default()));
     let get_user_id =
         async |device: &Device| device.call(Engine::get_identity).await.unwrap().user_id.unwrap();
-    let group = create_group(&creator, &[&author, &target]).await;
+    let group = create_group(&creator, &[&author, &target, &junior]).await;
     let list_event_ids = async |device: &Device| {
         let feed = device.call(|engine| engine.read_feed(0, 1000)).await.unwrap().into_iter();
         let events =
@@ -294,7 +294,9 @@ async fn check_sealing_follows_removal(role: Role, seal: impl AsyncFnOnce(&Devic
         Vec::from_iter(events.map(|entry| entry.event_id))
     };
     if role == Role::Admin {
-        creator.set_role(group, get_user_id(&author).await, role).await.unwrap();
+        for admin in [&author, &junior] {
+            creator.set_role(group, get_user_id(admin).await, role).await.unwrap();
+        }
     }
     send_messages(&creator, group, 1).await;
     wait_for_messages(&author, group, 1).await;
@@ -335,6 +337,123 @@ async fn leave_follows_a_removal_that_reachable_relays_have() {
         author.leave_group(group, LeaveOptions::default()).await.unwrap();
     })
     .await;
+}
+
+async fn find_member_id(device: &Device, group: GroupId, name: &str) -> Option<UserId> {
+    let members = device.call(move |engine| engine.get_group(group)).await.unwrap().members;
+    members.into_iter().find(|member| member.name == name).map(|member| member.user_id)
+}
+
+#[tokio::test]
+async fn removal_follows_a_removal_that_reachable_relays_have() {
+    check_sealing_follows_removal(Role::Admin, async |author, group| {
+        let user = find_member_id(author, group, "junior").await.unwrap();
+        author.remove_member(group, user).await.unwrap();
+        assert_eq!(find_member_id(author, group, "junior").await, None);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn removal_from_all_groups_follows_a_removal_that_reachable_relays_have() {
+    check_sealing_follows_removal(Role::Admin, async |author, group| {
+        let user = find_member_id(author, group, "junior").await.unwrap();
+        assert_eq!(author.remove_user(user).await.unwrap(), [group]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn demotion_follows_a_removal_that_reachable_relays_have() {
+    check_sealing_follows_removal(Role::Admin, async |author, group| {
+        let user = find_member_id(author, group, "junior").await.unwrap();
+        author.set_role(group, user, Role::Member).await.unwrap();
+    })
+    .await;
+}
+
+/// Returns a creator, a member, and a group whose second admin has been stopped.
+async fn create_group_with_stopped_admin(fixture: &mut Fixture) -> (Device, Device, GroupId) {
+    fixture.start_relays();
+    let [creator, admin, target] = ["creator", "admin", "target"]
+        .map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let group = create_group(&creator, &[&admin, &target]).await;
+    let admin_id = find_member_id(&creator, group, "admin").await.unwrap();
+    creator.set_role(group, admin_id, Role::Admin).await.unwrap();
+    send_messages(&creator, group, 1).await;
+    wait_for_messages(&admin, group, 1).await;
+    wait_for_messages(&target, group, 1).await;
+    admin.shutdown().await;
+    (creator, target, group)
+}
+
+fn restart_admin(fixture: &Fixture, connector: impl Connector + 'static) -> Device {
+    let engine = Engine::open(&fixture.get_store_directory("admin"), Environment::default());
+    let options = DeviceOptions { connector: Arc::new(connector), ..DeviceOptions::default() };
+    Device::start(engine.unwrap(), options).unwrap()
+}
+
+#[tokio::test]
+async fn interrupted_removal_binds_an_earlier_draft_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let (creator, target, group) = create_group_with_stopped_admin(&mut fixture).await;
+    let user = find_member_id(&creator, group, "target").await.unwrap();
+    let admin = restart_admin(&fixture, PendingConnector);
+    send_messages(&admin, group, 1).await;
+    let removal = admin.remove_member(group, user);
+    tokio::time::timeout(Duration::from_millis(100), removal).await.unwrap_err();
+    admin.shutdown().await;
+
+    let admin = restart_admin(&fixture, TcpConnector);
+    wait_for_messages(&creator, group, 2).await;
+    let read_export =
+        |engine: &mut Engine| engine.start_export(0).and_then(|mut it| engine.read_export(&mut it));
+    let envelopes = admin.call(read_export).await.unwrap();
+    target.call(|engine| engine.import(envelopes)).await.unwrap();
+    assert_eq!(find_member_id(&creator, group, "target").await, None);
+    assert_eq!(count_messages(&target, group).await, 1);
+}
+
+#[tokio::test]
+async fn removal_fails_if_its_round_shows_a_demotion_and_succeeds_if_it_shows_the_same_removal() {
+    for is_demoted in [false, true] {
+        let mut fixture = Fixture::new();
+        let (creator, _, group) = create_group_with_stopped_admin(&mut fixture).await;
+        let user = find_member_id(&creator, group, "target").await.unwrap();
+        let admin_id = find_member_id(&creator, group, "admin").await.unwrap();
+        match is_demoted {
+            true => creator.set_role(group, admin_id, Role::Member).await.unwrap(),
+            false => creator.remove_member(group, user).await.unwrap(),
+        }
+        wait_until_saved(&creator).await;
+        let admin = restart_admin(&fixture, SlowConnector);
+        let result = admin.remove_member(group, user).await;
+        assert_eq!(result.is_err(), is_demoted, "{result:?}");
+        assert_eq!(find_member_id(&admin, group, "target").await.is_some(), is_demoted);
+    }
+}
+
+#[tokio::test]
+async fn export_does_not_wait_for_drafts_that_follow_its_call() {
+    let fixture = Fixture::new();
+    let mut engine = fixture.create_engine("ana");
+    let group = NewGroup { name: "Shelter".to_owned(), ..NewGroup::default() };
+    let groups = [(); 200].map(|()| engine.create_group(&group).unwrap());
+    engine.start_export(0).unwrap();
+    let device = Device::start(engine, DeviceOptions::default()).unwrap();
+    send_messages(&device, groups[0], 1).await;
+    // Each group's first draft starts a redial before the previous one has ended.
+    let write_drafts = async {
+        for &group in &groups[1..] {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            send_messages(&device, group, 1).await;
+        }
+    };
+    tokio::select! {
+        () = wait_until(async || Exporter::start(device.clone(), 0, false).await.is_ok()) => {}
+        () = write_drafts => panic!("the export has waited for every later draft"),
+    }
+    assert_eq!(count_messages(&device, groups[0]).await, 1);
 }
 
 #[tokio::test]

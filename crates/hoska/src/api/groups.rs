@@ -137,7 +137,7 @@ async fn remove_member(
     } else if options.successor.is_some() || options.close {
         return Err(Error::invalid_argument("successor and close need the caller's own user_id"));
     } else {
-        device.exclude(move |engine| engine.remove_member(group_id, user_id, None)).await?;
+        device.remove_member(group_id, user_id).await?;
     }
     Ok(NoContent)
 }

@@ -1,7 +1,7 @@
 //! Keeps a call that cannot queue its events from sealing them ahead of reachable relays.
 //!
 //! Drafts, grants, links and renames are queued until [`Transaction::is_ready_to_seal`]. A closure,
-//! a leave, a device update and an export also seal without relays, so they are refused while a round
+//! a leave, a demotion, a device update and an export also seal without relays, so they are refused while a round
 //! is possible, and [`crate::Device`] repeats them after it.
 
 use hoska_wire::Topic;
@@ -32,6 +32,7 @@ impl Engine {
 
     /// Discards the failed attempts to reach relays, because the uplink may have returned before a call.
     pub(crate) fn restart_redials(&mut self) {
+        self.memory.groups_redialed_for_calls.clear();
         for topic in self.memory.redialed_groups.clone().unwrap_or_default() {
             self.memory.restart_redial(topic);
         }
@@ -76,11 +77,13 @@ impl Transaction<'_> {
     }
 
     /// Returns true unless a draft could be sealed, or new attempts to reach relays have failed.
-    fn awaits_relays(&mut self, topic: Topic) -> Result<bool, Error> {
+    pub fn awaits_relays(&mut self, topic: Topic) -> Result<bool, Error> {
         // No round covers a group that does not have this device.
         if !self.is_live_in(topic)? {
             return Ok(false);
         }
-        Ok(!self.memory.has_failed_redial(topic) && !self.has_current_round(topic)?)
+        Ok(!self.memory.has_failed_redial(topic)
+            && !self.memory.groups_redialed_for_calls.contains(&topic)
+            && !self.has_current_round(topic)?)
     }
 }

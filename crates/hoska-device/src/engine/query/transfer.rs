@@ -1,6 +1,6 @@
 //! Export and import: the same envelopes that relays carry, without a connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_gate::Change;
 use hoska_wire::{Envelope, EventId, Topic};
@@ -12,6 +12,7 @@ use crate::engine::store::records::parse_envelope;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::{ImportCounts, Sequence};
+use crate::replica::PeerReplica;
 
 const MAX_PAGE_COUNT: usize = 1024;
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -34,6 +35,15 @@ pub struct ExportCursor {
 }
 
 impl Engine {
+    /// Call it once before the checked calls of an export. They wait for relays only in the groups that
+    /// have work now, because each later draft could start another wait.
+    pub(crate) fn request_export(&mut self) -> Result<(), Error> {
+        self.transact(|transaction| transaction.load_group_work())?;
+        self.restart_all_redials();
+        self.memory.groups_awaited_by_export.extend(&self.memory.groups_with_work);
+        Ok(())
+    }
+
     /// Commits one bounded batch of a cascade or an outbox, and returns whether there was any. Calling
     /// it until there is none keeps [`Engine::start_export`] short. No export has to follow.
     pub fn prepare_export(&mut self) -> Result<bool, Error> {
@@ -44,8 +54,9 @@ impl Engine {
             for topic in transaction.memory.groups_with_work.clone() {
                 if transaction.has_outbox_entries(topic)?
                     && transaction.find_blocker(topic)?.is_none()
+                    && !transaction.is_skipped_by_export(topic)?
                 {
-                    transaction.run_group_work_step(topic)?;
+                    transaction.run_export_step(topic)?;
                     // Its other work may still wait for a sync.
                     transaction.memory.groups_with_work.insert(topic);
                     return Ok(true);
@@ -69,15 +80,23 @@ impl Engine {
         Ok(ExportCursor { held: Some(None), completed: Some(None), after, last_sequence: 0 })
     }
 
-    /// Does the work of every group, synced or not, and so empties `groups_with_work`.
+    /// Does the work of every group that the export does not skip, synced or not.
     fn finish_group_work(&mut self) -> Result<(), Error> {
+        let mut skipped_topics = BTreeSet::new();
         loop {
             // A held removal that is ready to be applied must bind the drafts.
             while self.gate.get_counts().pending > 0 {
                 self.run_pending_work()?;
             }
-            let Some(&topic) = self.memory.groups_with_work.first() else { return Ok(()) };
-            self.transact(|transaction| transaction.run_group_work_step(topic))?;
+            let mut topics = self.memory.groups_with_work.difference(&skipped_topics);
+            let Some(&topic) = topics.next() else { return Ok(()) };
+            self.transact(|transaction| {
+                if transaction.is_skipped_by_export(topic)? {
+                    skipped_topics.insert(topic);
+                    return Ok(());
+                }
+                transaction.run_export_step(topic)
+            })?;
         }
     }
 
@@ -161,6 +180,21 @@ impl Engine {
 }
 
 impl Transaction<'_> {
+    /// Returns true if the group's work is newer than the export's call, and has to wait for relays.
+    fn is_skipped_by_export(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.memory.has_sync_check
+            && !self.memory.groups_awaited_by_export.contains(&topic)
+            && self.awaits_relays(topic)?)
+    }
+
+    fn run_export_step(&mut self, topic: Topic) -> Result<(), Error> {
+        self.run_group_work_step(topic)?;
+        if !self.memory.groups_with_work.contains(&topic) && !self.has_outbox_entries(topic)? {
+            self.memory.groups_awaited_by_export.remove(&topic);
+        }
+        Ok(())
+    }
+
     /// Records that the stored event `id` has content which earlier exports may have lacked.
     pub fn record_completion(&mut self, id: EventId) -> Result<(), Error> {
         let row = (id.0, self.gate.get_counts().last_sequence);

@@ -146,7 +146,6 @@ impl Client {
 
     /// Reports that a connection or an attempt has failed.
     pub fn handle_closed(&mut self, connection: ConnectionId, reason: &str, now: Time) {
-        self.forget_hung_relays(connection);
         self.links.fail_link(connection, reason, now);
     }
 

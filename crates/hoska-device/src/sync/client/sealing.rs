@@ -7,10 +7,9 @@ use hoska_wire::Topic;
 
 use super::Client;
 use crate::replica::{MAX_SYNC_AGE, Replica, SyncTime};
+use crate::sync::Time;
 use crate::sync::confirmations::get_fallback_timeout;
 use crate::sync::freshness::LOSSY_ROUND_TRIP_COUNT;
-use crate::sync::link::Phase;
-use crate::sync::{ConnectionId, Time};
 
 /// How long a running device dials relays before it presumes them unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -29,18 +28,8 @@ pub(super) struct Outage {
     is_accepted: bool,
     /// The replica's clock at the latest step.
     step_time: SyncTime,
-    /// When a handshake was last overdue.
-    overdue_time: Option<Time>,
-    /// Those of the groups with drafts.
-    redials: BTreeMap<Topic, Redial>,
-}
-
-/// The attempts since a group has had drafts.
-#[derive(Clone, Copy)]
-struct Redial {
-    start_time: Time,
-    /// Whether a handshake had just been overdue then, so that an accepted attempt is no progress.
-    is_relay_hung: bool,
+    /// Since when each group has had drafts.
+    draft_times: BTreeMap<Topic, Time>,
 }
 
 /// `accept_delay` is a round trip, unless it includes an outage.
@@ -72,33 +61,24 @@ impl Client {
             replica.monitor_suspensions();
         }
         for topic in replica.take_groups_to_redial() {
-            outage.iter_mut().for_each(|outage| _ = outage.redials.remove(&topic));
+            outage.iter_mut().for_each(|outage| _ = outage.draft_times.remove(&topic));
         }
         let groups = replica.get_groups_with_drafts();
-        let find_redial = |topic| outage.as_ref()?.redials.get(topic).copied();
-        if outage.is_some() && groups.iter().any(|topic| find_redial(topic).is_none()) {
+        let find_draft_time = |topic| outage.as_ref()?.draft_times.get(topic).copied();
+        if outage.is_some() && groups.iter().any(|topic| find_draft_time(topic).is_none()) {
             self.links.expedite_attempts();
         }
         let start_time = request_time.filter(|_| outage.is_none()).unwrap_or(now);
-        let is_overdue = self
-            .links
-            .iter_accepted()
-            .any(|(accept_time, delay)| now >= accept_time + estimate_handshake_time(delay));
-        let overdue_time =
-            is_overdue.then_some(now).or(outage.as_ref().and_then(|it| it.overdue_time));
-        let is_relay_hung = overdue_time.is_some_and(|time| now < time + FIRST_ANSWER_TIMEOUT);
-        let redials = groups
+        let draft_times = groups
             .iter()
-            .map(|topic| {
-                (*topic, find_redial(topic).unwrap_or(Redial { start_time, is_relay_hung }))
-            })
+            .map(|topic| (*topic, find_draft_time(topic).unwrap_or(start_time)))
             .collect();
         let accept_delay = self.links.find_accept_delay();
         let is_accepted = accept_delay.is_some();
         self.outage = is_silent.then(|| match outage {
             // A captive portal accepts every attempt, so only the first one is progress.
             Some(outage) if outage.is_accepted || !is_accepted => {
-                Outage { step_time, overdue_time, redials, ..outage }
+                Outage { step_time, draft_times, ..outage }
             }
             _ => {
                 let timeout = match (&outage, request_time) {
@@ -114,7 +94,7 @@ impl Client {
                     .max(accept_delay.map(estimate_handshake_time).unwrap_or_default());
                 let deadline = now + self.estimate_subscription_time(now) + timeout;
                 let deadline = outage.map_or(deadline, |outage| deadline.max(outage.deadline));
-                Outage { deadline, is_accepted, step_time, overdue_time, redials }
+                Outage { deadline, is_accepted, step_time, draft_times }
             }
         });
         replica.set_relays_unreachable(
@@ -130,27 +110,16 @@ impl Client {
     /// Iterates over the groups with drafts in an outage, each with the time at which the attempts
     /// since its first draft have failed. Earlier ones do not show whether the uplink has returned.
     fn iter_redial_deadlines(&self) -> impl Iterator<Item = (Topic, Time)> {
-        let timeout = match self.links.find_accept_delay() {
-            Some(delay) => UNREACHABLE_TIMEOUT + 2 * delay.min(MAX_SYNC_AGE),
-            None if self.links.has_unanswered_attempt() => UNREACHABLE_TIMEOUT,
-            None => MIN_DIAL_TIME,
-        };
-        let redials = self.outage.iter().flat_map(|outage| &outage.redials);
-        redials.map(move |(topic, redial)| {
-            let limit = if redial.is_relay_hung { FIRST_ANSWER_TIMEOUT } else { Duration::MAX };
-            (*topic, redial.start_time + timeout.min(limit))
+        let draft_times = self.outage.iter().flat_map(|outage| &outage.draft_times);
+        draft_times.map(|(topic, time)| {
+            let accept_delay = self.links.find_max_accept_delay_since(*time);
+            let timeout = match accept_delay.or(self.links.find_accept_delay()) {
+                Some(delay) => UNREACHABLE_TIMEOUT + 2 * delay.min(MAX_SYNC_AGE),
+                None if self.links.has_unanswered_attempt() => UNREACHABLE_TIMEOUT,
+                None => MIN_DIAL_TIME,
+            };
+            (*topic, *time + timeout)
         })
-    }
-
-    /// Call it when `connection` is closed. A relay that resets a pending handshake may have restarted,
-    /// so its next acceptance is progress.
-    pub(super) fn forget_hung_relays(&mut self, connection: ConnectionId) {
-        if let Some(outage) = &mut self.outage
-            && self.links.get(connection).is_some_and(|link| link.phase == Phase::Accepted)
-        {
-            outage.overdue_time = None;
-            outage.redials.values_mut().for_each(|redial| redial.is_relay_hung = false);
-        }
     }
 
     pub(super) fn get_outage_deadline(&self, now: Time) -> Option<Time> {

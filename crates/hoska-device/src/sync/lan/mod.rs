@@ -18,7 +18,7 @@ use rand::seq::IndexedMutRandom;
 use rand::{RngExt, SeedableRng};
 
 use self::frame::{MissingEvents, PeerFrame};
-use self::peer::Peer;
+use self::peer::{HEARTBEAT_INTERVAL, Peer};
 use self::routes::Router;
 use super::backoff::Backoff;
 use super::{ConnectionId, Time, Transport};
@@ -74,6 +74,10 @@ pub struct Peers {
     interests: Vec<TopicInterest>,
     /// The revision for which `interests` were listed.
     revision: Option<u64>,
+    /// When a peer with a credential last sent bytes.
+    input_time: Option<Time>,
+    /// Whether such bytes have ended a silence of all peers since the last step.
+    has_lan_returned: bool,
     next_id: u64,
     rng: StdRng,
 }
@@ -87,6 +91,8 @@ impl Peers {
             router: Router::default(),
             interests: Vec::new(),
             revision: None,
+            input_time: None,
+            has_lan_returned: false,
             next_id: 0,
             rng: StdRng::seed_from_u64(seed),
         }
@@ -128,6 +134,9 @@ impl Peers {
             peer.receive(bytes);
             if peer.is_authorized {
                 *timeout = now + TIMEOUT;
+                let previous_time = self.input_time.replace(now);
+                self.has_lan_returned |=
+                    previous_time.is_none_or(|time| now >= time + 2 * HEARTBEAT_INTERVAL);
             }
         }
     }
@@ -169,6 +178,10 @@ impl Peers {
         transport: &mut impl Transport<str>,
         now: Time,
     ) {
+        // A device that joins a network usually gains its peers and its uplink together.
+        if std::mem::take(&mut self.has_lan_returned) {
+            replica.restart_all_redials();
+        }
         self.start_dials(transport, now);
         self.follow_revision(replica);
         self.step_peers(replica, transport, now);

@@ -30,7 +30,7 @@ const MAX_QUERIES: usize = 16;
 const ANSWERS_PER_STEP: usize = 4;
 /// The longest incomplete frame of a peer that has not shown a credential.
 const MAX_HELLO_LENGTH: usize = 256;
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 /// Coalesces the comparisons that a stream of new events causes.
 const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long drafts wait for a peer that supplies nothing, if another has answered.

@@ -116,13 +116,21 @@ impl Links {
 
     /// Returns the least time that a relay took to accept a connection whose handshake is pending.
     pub fn find_accept_delay(&self) -> Option<Duration> {
-        self.iter_accepted().map(|(_, delay)| delay).min()
+        self.iter_accept_delays(Time::ZERO).min()
     }
 
-    /// Iterates over the pending handshakes, each with the time and the delay of its acceptance.
-    pub fn iter_accepted(&self) -> impl Iterator<Item = (Time, Duration)> {
-        let links = self.links.values().filter(|link| link.phase == Phase::Accepted);
-        links.map(|link| (link.last_progress, link.last_progress.saturating_sub(link.started_at)))
+    /// Returns the greatest such time among the connections accepted since `time`. A hung relay may have
+    /// accepted an earlier one while the link was faster.
+    pub fn find_max_accept_delay_since(&self, time: Time) -> Option<Duration> {
+        self.iter_accept_delays(time).max()
+    }
+
+    fn iter_accept_delays(&self, min_accept_time: Time) -> impl Iterator<Item = Duration> {
+        (self.links.values())
+            .filter(move |link| {
+                link.phase == Phase::Accepted && link.last_progress >= min_accept_time
+            })
+            .map(|link| link.last_progress.saturating_sub(link.started_at))
     }
 
     /// Iterates over the edge and the auditors.
