@@ -12,9 +12,12 @@ from support import (
     Network,
     RelayClock,
     poll_until,
+    require,
     run_script,
     wait_until,
 )
+
+SWEEP_DELAY_S = 25
 
 
 def check_file(environment: Environment, is_control: bool) -> str | None:
@@ -35,16 +38,18 @@ def check_file(environment: Environment, is_control: bool) -> str | None:
     def count_expired() -> list[float]:
         return [relay.get_metrics()["expired_events_total"] for relay in network.relays]
 
-    def expire_events(day_count: int) -> None:
-        previous_count = max(count_expired())
+    def publish_retention(day_count: int) -> None:
+        """Return when every relay has confirmed the directory."""
         network.run("set-retention", "--days", day_count)
         network.run("publish")
-        if not poll_until(lambda: min(count_expired()) > previous_count, 30):
-            # On a slow machine, the sweep has preceded the directory.
-            clock.advance_hours(1)
+
+    def wait_for_expiry(previous_count: float) -> float:
+        """Return the time at which every relay has expired over `previous_count` events."""
         wait_until(lambda: min(count_expired()) > previous_count, "further events have expired", 60)
+        expiry_time = time.monotonic()
         time.sleep(3)
         network.wait_until_ready()
+        return expiry_time
 
     sender.wait_until_joined(group_id)
     wait_until(lambda: sender.get_texts(group_id), "the sender has the key")
@@ -63,14 +68,17 @@ def check_file(environment: Environment, is_control: bool) -> str | None:
     wait_until(lambda: len(reader.get_texts(group_id)) == 3, "the reader has all messages")
     sender.stop()
     advance_days(31)
-    expire_events(40)
-    # A jump of the clock changes connections, so the next hourly sweep follows it by some seconds.
-    clock.offset_s += 3580
+    publish_retention(40)
+    sweep_time = wait_for_expiry(0)
+    expired_count = max(count_expired())
+    publish_retention(30)
+    # A jump of the clock closes connections, so the next hourly sweep must follow the reconnection.
+    clock.offset_s += 3600 - SWEEP_DELAY_S - int(time.monotonic() - sweep_time)
     advance_days(0)
     reader.stop()
     reader.start()
-    time.sleep(3)
-    expire_events(30)
+    require(max(count_expired()) == expired_count, "the sweep has preceded the reader's start")
+    wait_for_expiry(expired_count)
     if is_control:
         reader.stop()
         reader.start()

@@ -44,8 +44,8 @@ def check(environment: Environment, is_control: bool) -> str | None:
     for relay in others:
         relay.stop()
     replace_disk()
-    revoked.start()
-    if poll_until(revoked.is_admitted, 8):
+    revoked.queue_message().start()
+    if poll_until(lambda: revoked.is_admitted(first), 8):
         violations.append("expected a refusal of the revoked credential; got a connection")
     return "\n".join(violations) or None
 

@@ -30,8 +30,8 @@ def check(environment: Environment, is_control: bool) -> str | None:
     if is_control:
         shutil.copy(network.directory / "directory.json", first.root)
     wait_until(first.start().get_status, "the relay listens", 30)
-    revoked.start()
-    if poll_until(revoked.is_admitted, 4):
+    revoked.queue_message().start()
+    if poll_until(lambda: revoked.is_admitted(first), 4):
         return "expected a refusal of the revoked credential; got a connection"
     if first.is_ready():
         return f"expected /ready to be 503; got 200 with {first.get_status()}"

@@ -190,14 +190,16 @@ class History:
         """A sweep can run at any time after the clocks have advanced, so any key counts that is not
         in the past of the message's key. Only a reply that preceded the sweep protects its parent.
         """
+        replies = self.early_replies[event_id]
+        return self.has_later_key(event_id) and all(map(self.is_unprotected, replies))
+
+    def has_later_key(self, event_id):
         past, group_id = self.get_past(self.get_key(event_id)), self.events[event_id]["group_id"]
-        has_later_key = any(
+        return any(
             self.events[i]["group_id"] == group_id and not past & bit
             for i, bit in self.bits.items()
             if self.events[i]["kind"] == "key"
         )
-        replies = self.early_replies[event_id]
-        return has_later_key and all(map(self.is_unprotected, replies))
 
     def format_time(self, instant):
         return f"{instant - self.record['start']:.1f}"
@@ -1512,6 +1514,29 @@ def corrupt_record(history, rule):
         history.record["calls"][0]["status"] = 500
 
 
+def is_protected_loss_detected(record, is_current_epoch):
+    """Return whether `no_loss` reports a message that is older than the retention period and that
+    R12 protects: by its epoch if `is_current_epoch`, and otherwise by a reply.
+    """
+    record["faults"].append({"kind": "relay-retention", "nodes": [], "start": 1e17, "end": 1e17})
+    history, (_, check) = History(record), RULES["no_loss"]
+    saved = {event_id: send for send, event_id, _ in history.get_saved_sends()}
+    violations = set(check(history))
+
+    def is_selected(event_id):
+        if event_id not in saved or history.is_unprotected(event_id):
+            return False
+        return history.has_later_key(event_id) != is_current_epoch
+
+    for store, _, group in history.get_member_views():
+        message = next((m for m in group["messages"] if is_selected(m["event_id"])), None)
+        if message and store["origin"] == "init":
+            assert history.precedes_expiry(saved[message["event_id"]]["time"])
+            group["messages"].remove(message)
+            return bool(set(check(History(record))) - violations)
+    return False
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path)
@@ -1539,6 +1564,10 @@ def main():
                 sep="\n  ",
             )
             is_failure = True
+    for reason in ("current epoch", "reply") * arguments.corrupt:
+        is_detected = is_protected_loss_detected(json.loads(text), reason == "current epoch")
+        print(f"no_loss (R12, {reason}): corruption {'detected' if is_detected else 'MISSED'}")
+        is_failure |= not is_detected
     statistics = history.statistics
     print(
         f"{statistics['sends saved']} saved sends, {statistics['deliveries']} deliveries, "
