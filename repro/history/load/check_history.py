@@ -12,6 +12,7 @@ from pathlib import Path
 
 ENDINGS, CONTROL_KINDS = ("remove", "leave"), ("create", "membership", "key")
 DEADLINE_S = 10
+MAX_IDLE_BYTES_PER_S = 500
 RULES = {}
 
 
@@ -334,14 +335,16 @@ def check_operations(history):
     for send in history.sends.values():
         store, states = history.stores[send["store"]], send["states"]
         label = f"{send['marker']} on {store['name']} at {history.format_time(send['time'])}"
-        has_copy = sum(other["device"] == store["device"] for other in history.stores) > 1
         history.statistics[
             "sends " + (states[-1][1] if states else "refused" if "refusal" in send else "unknown")
         ] += 1
         if len(set(send.get("operation_ids", ()))) > 1:
             yield f"{label} has two operations for one idempotency key"
         for earlier, later in itertools.pairwise(states):
-            if ranks[later[1]] < ranks[earlier[1]] or (earlier[2] and earlier[2] != later[2]):
+            # docs/api.md: a failed send is queued again if its sender's exclusion is void.
+            if earlier[1] == "failed" and history.get_exclusion_times(store, send["group_id"]):
+                history.statistics["failed sends that were queued again"] += 1
+            elif ranks[later[1]] < ranks[earlier[1]] or (earlier[2] and earlier[2] != later[2]):
                 yield f"{label} went from {earlier[1:3]} to {later[1:3]}"
         if any(state[1] == "saved" and len(set(state[3])) < 2 for state in states):
             yield f"{label} is saved with fewer than two relays"
@@ -351,12 +354,23 @@ def check_operations(history):
             yield f"{label} failed and lost its text"
         is_unsent = (
             send.get("cancellation") == "done"
-            or "failed_text_hash" in send
+            or (states and states[-1][1] == "failed")
             or ("refusal" in send and "operation_ids" not in send and "was_unknown" not in send)
         )
-        if is_unsent and not has_copy and send["marker"] in shown_markers:
+        if is_unsent and send["marker"] in shown_markers:
             yield f"{label} was cancelled, refused or failed, and is shown"
-        if "failed_text_hash" in send and not history.get_exclusion_times(store, send["group_id"]):
+        is_closed = (
+            any(
+                call["action"] == "close" and call["group_id"] == send["group_id"]
+                for call in (history.calls if "failed_text_hash" in send else ())
+            )
+            and "closed" in states[-1][4]
+        )
+        if (
+            "failed_text_hash" in send
+            and not is_closed
+            and not history.get_exclusion_times(store, send["group_id"])
+        ):
             yield f"{label} failed without an exclusion: {states[-1][4]}"
 
 
@@ -436,6 +450,14 @@ def check_no_loss(history):
                     or history.get_entitlement(store["user_id"], event_id) == "yes"
                 ):
                     lost["under a key that follows its grant"].append(event_id)
+        lossy_faults = [
+            f"{f['kind']} at {history.format_time(f['start'])}"
+            for f in history.record["faults"]
+            if store.get("is_witness")
+            and history.record.get("survivors")
+            and f["kind"] in ("relay-wipe", "relay-rollback", "relay-corrupt")
+            and f["nodes"][0] in history.record.get("survivor_names", ())
+        ]
         for reason, event_ids in lost.items():
             states = Counter(
                 dict(row[1:] for row in store["snapshot"]["feed"]).get(i) for i in event_ids
@@ -445,6 +467,8 @@ def check_no_loss(history):
                 f"{group_id[:6]} lacks {len(event_ids)} saved messages {reason}, states "
                 f"{dict(states)}: {history.describe_event(event_ids[0])} .. "
                 f"{history.describe_event(event_ids[-1])}"
+                + f"; a survivor lost data: {lossy_faults}"
+                * bool(lossy_faults)
             )
 
 
@@ -978,6 +1002,13 @@ def check_requests(history):
             or "snapshot" not in actor
             or not is_fresh
             or is_actor_excluded
+            or any(
+                c["action"] == "cancel_add"
+                and (c["store"], c["group_id"], c["target"]) == (call["store"], group_id, user_id)
+                and c["end"] > call["time"]
+                and call["action"] in ("add", "readmit", "promote")
+                for c in history.calls
+            )
             or actor["snapshot"]["identity"]["is_revoked"]
         ):
             continue
@@ -1184,7 +1215,15 @@ def check_receipts(history):
                         f"{history.describe_event(message['event_id'])} is acknowledged by a "
                         "user who lacks it"
                     )
+                recipients = group.get("receipts", {}).get(message["event_id"])
                 for reader in readers:
+                    # A user who was dropped at the seal reads the message but is no recipient.
+                    if (
+                        recipients is not None
+                        and history.get_changes(group_id, reader["user_id"], "restore")
+                        and all(r["user_id"] != reader["user_id"] for r in recipients)
+                    ):
+                        continue
                     is_member = (
                         reader.get("snapshot", {})
                         .get("groups", {})
@@ -1338,8 +1377,35 @@ def check_deadline(history):
         yield (
             f"{attribution}{len(items)} late {stage} on {store['name']} in {group_id[:6]}: "
             f"{gap_s:.1f} s from {history.format_time(gap_start)}, "
-            f"{history.describe_event(event_id)}, during {overlapping}"
+            f"{history.describe_event(event_id)}, during {overlapping}; "
+            + ", ".join(
+                list_delay_evidence(history, stage, store, event_id, gap_start, gap_start + gap_s)
+            )
         )
+
+
+def list_delay_evidence(history, stage, store, event_id, start, end):
+    """Yield what helps to attribute a late save or delivery. None of it excuses one."""
+    if usages := [u for t, u in history.record.get("cpu_usage", ()) if start < t < end]:
+        yield f"CPU {sum(usages) / len(usages):.0%}"
+    send = history.sends.get(history.messages.get(event_id, {}).get("marker"))
+    if stage == "save" and send:
+        unsaved_time = send.get("last_unsaved_time", send["time"])
+        yield f"last seen unsaved at {history.format_time(unsaved_time)}"
+    for call in history.calls:
+        actor = history.stores[call["store"]]
+        if (
+            call["action"] == "link"
+            and call["target_device"] == store["device_id"]
+            and any(a < call["end"] + 1 and b > start for a, b in history.get_outages(actor))
+        ):
+            yield f"its linker {actor['name']} had an outage"
+        if (
+            call["action"] == "reset"
+            and actor["user"] == store["user"]
+            and start < call["time"] < end
+        ):
+            yield f"reset at {history.format_time(call['time'])}"
 
 
 @register_rule("C17 A7 S12 S14 O5")
@@ -1359,6 +1425,210 @@ def check_responses(history):
         status, text = send.get("refusal", (403, ""))
         if status not in (403, 404, 409, 507) or "send rule" in text:
             yield f"{send['marker']} on {history.stores[send['store']]['name']}: {send['refusal']}"
+
+
+def is_readable_group(store, group_id):
+    return store["snapshot"]["groups"].get(group_id, {}).get("membership") == "member"
+
+
+@register_rule("B1 B6 C6 M1 M15 M18 M19")
+def check_probes(history):
+    """After all faults, a member's message reaches exactly the member devices. Nobody else's is
+    saved, and none in a closed group.
+    """
+    stores = [store for store in history.final_stores if not store.get("is_witness")]
+    for send in (send for send in history.sends.values() if send.get("is_probe")):
+        sender, group_id = history.stores[send["store"]], send["group_id"]
+        group = sender["snapshot"]["groups"][group_id]
+        may_send = group["membership"] == "member" and not group["is_closed"]
+        label = f"{send['marker']} of {sender['name']} ({group['membership']}) in {group_id[:6]}"
+        history.statistics["probes"] += 1
+        if may_send != any(state[1] == "saved" for state in send["states"]):
+            yield f"{label} ends as {send['states'][-1:] or send.get('refusal')}"
+            continue
+        expected = {s["name"] for s in stores if may_send and is_readable_group(s, group_id)}
+        event_ids = history.ids_by_marker[send["marker"]]
+        got = {
+            s["name"] for s in stores if any(i in history.applied[s["index"]] for i in event_ids)
+        }
+        if got != expected:
+            yield (
+                f"{label} is missing on {sorted(expected - got)}, "
+                f"leaked to {sorted(got - expected)}"
+            )
+
+
+@register_rule("C14 C16")
+def check_full_device(history):
+    """A full device sends and receives urgent messages without a file or parent within 10 s."""
+    faults = history.record["faults"]
+    relay_faults = [(f["start"], f["end"]) for f in faults if not f["kind"].startswith("device")]
+    for fault in (f for f in faults if f["kind"] == "device-full"):
+        store = [
+            s
+            for s in history.stores
+            if [s["device"]] == fault["nodes"] and s["start"] < fault["start"]
+        ][-1]
+        for send in history.sends.values():
+            if (
+                not send["urgent"]
+                or "file_hash" in send
+                or send["parent"]
+                or not fault["start"] < send["time"] < fault["end"]
+            ):
+                continue
+            label = f"{send['marker']} at {history.format_time(send['time'])}"
+            if send["store"] == store["index"] and send.get("refusal", [0])[0] == 507:
+                yield f"{store['name']} refused {label}: {send['refusal'][1]}"
+            saved = next((state for state in send["states"] if state[1] == "saved"), None)
+            if (
+                not saved
+                or saved[2] not in history.events
+                or history.get_exclusion_times(store, send["group_id"])
+                or (send["group_id"], store["user_id"]) in history.was_dropped
+                or history.get_entitlement(store["user_id"], saved[2]) != "yes"
+            ):
+                continue
+            history.statistics["urgent messages on full devices"] += 1
+            applied_time = history.applied[store["index"]].get(saved[2], {}).get("time", 1e18)
+            start, end = (
+                (send["time"], saved[0])
+                if send["store"] == store["index"]
+                else (saved[0], applied_time)
+            )
+            if get_longest_gap(start, min(end, fault["end"]), relay_faults)[0] > DEADLINE_S:
+                yield (
+                    f"{store['name']} took {end - start:.1f} s for "
+                    f"{history.describe_event(saved[2])}"
+                )
+
+
+@register_rule("C8")
+def check_gaps(history):
+    """A device that shows every message of a sender shows no gap before any of them."""
+    sent = defaultdict(set)
+    for event_id, message in history.messages.items():
+        sent[message["group_id"], message["author_device_id"]].add(event_id)
+    replaced_ids = {store["device_id"] for store in history.stores if "snapshot" not in store}
+    for store, group_id, group in history.get_member_views():
+        shown = {message["event_id"] for message in group["messages"]}
+        for message in (m for m in group["messages"] if m["follows_gap"]):
+            author = message["author_device_id"]
+            if author not in replaced_ids and sent[group_id, author] <= shown:
+                yield (
+                    f"{store['name']} shows a gap before "
+                    f"{history.describe_event(message['event_id'])}"
+                )
+
+
+@register_rule("C14")
+def check_recipients(history):
+    """`/receipts` agrees with `acknowledged_by` and `recipient_count`."""
+    for store, _, group in history.get_member_views():
+        for message in (m for m in group["messages"] if m["event_id"] in group.get("receipts", ())):
+            recipients = group["receipts"][message["event_id"]]
+            expected = (message["recipient_count"], set(message["acknowledged_by"]))
+            got = (len(recipients), {r["user_id"] for r in recipients if r["is_acknowledged"]})
+            if got != expected:
+                yield (
+                    f"{store['name']} lists {len(got[1])} of {got[0]} recipients and counts "
+                    f"{len(expected[1])} of {expected[0]}: "
+                    f"{history.describe_event(message['event_id'])}"
+                )
+
+
+@register_rule("B13 C7 C17")
+def check_idle_traffic(history):
+    """At the end of the settle time, each device is caught up, gets no further feed entry and
+    transfers less than MAX_IDLE_BYTES_PER_S.
+    """
+    for store in (store for store in history.final_stores if "idle" in store):
+        change = {key: store["idle"][1][key] - value for key, value in store["idle"][0].items()}
+        if change["entry_count"] or change["byte_count"] > MAX_IDLE_BYTES_PER_S * change["time"]:
+            yield f"{store['name']} is not idle: {change}"
+        if not store["snapshot"]["connectivity"]["is_caught_up"]:
+            yield f"{store['name']} is not caught up"
+
+
+@register_rule("M11")
+def check_late_marks(history):
+    """A message is marked if it was sent over 10 s after the last decision about its author."""
+    for store, group_id, group in history.get_member_views():
+        if store.get("is_witness") and history.record.get("survivors"):
+            continue
+        unmarked = []
+        dropped_ids = {user["user_id"] for user in group["dropped_users"]}
+        for message in group["messages"]:
+            user_id = message["author_user_id"]
+            if message["after_removal"] or user_id in group["members"] or user_id in dropped_ids:
+                continue
+            decisions = history.get_changes(group_id, user_id, "cutoff", "ratify", *ENDINGS)
+            end_time = max(map(history.first_applied.get, decisions), default=1e18)
+            if history.sends[message["marker"]]["time"] > end_time + DEADLINE_S:
+                unmarked.append(message["event_id"])
+        if unmarked:
+            yield (
+                f"{store['name']} in {group_id[:6]} shows {len(unmarked)} late messages without "
+                f"a mark: {history.describe_event(unmarked[0])}"
+            )
+
+
+def attribute_absence(history, store, send, event_id):
+    """Return why `store` may lack the saved message `event_id`, or None if there is no reason."""
+    group_id, user_id, snapshot = send["group_id"], store["user_id"], store["snapshot"]
+    grants = history.get_changes(group_id, user_id, "grant")
+    if not grants:
+        return "never a member"
+    if snapshot["identity"]["is_revoked"] or not snapshot["identity"]["user_id"]:
+        return "device is revoked or unlinked"
+    if store.get("is_witness") and history.record.get("survivors"):
+        return "witness with lost relays (no_loss decides)"
+    if history.may_be_expired(send):
+        return "retention"
+    if event_id not in history.events or not history.get_key(event_id):
+        return None
+    past = history.get_past(history.get_key(event_id))
+    grants = [i for i in grants if past & history.bits[i]]
+    endings = history.get_changes(group_id, user_id, *ENDINGS)
+    known_endings = [i for i in endings if past & history.bits[i]]
+    if not grants:
+        return "sealed without its grant"
+    if all(any(history.pasts[e] & history.bits[g] for e in known_endings) for g in grants):
+        return "sealed after its removal or leave"
+    grants = [g for g in grants if all(history.pasts[g] & history.bits[e] for e in known_endings)]
+    if not grants:
+        return "grant is concurrent with its removal or leave"
+    membership = snapshot["groups"].get(group_id, {}).get("membership")
+    if membership == "dropped":
+        return "user is dropped"
+    if membership != "member" and endings:
+        return "former member (former_members decides)"
+    granter_ids = {history.events[g]["membership"]["actor_user_id"] for g in grants}
+    if len(endings) > len(known_endings) and all(
+        history.get_changes(group_id, i, "leave") for i in granter_ids
+    ):
+        return "granter left, and the user was removed before a readmission"
+    return None
+
+
+@register_rule("B1 B2 M12")
+def check_attribution(history):
+    """Every pair of a saved message and a final store is a delivery or has a counted reason."""
+    saved = list(history.get_saved_sends())
+    for store in history.final_stores:
+        groups, unexplained = store["snapshot"]["groups"], defaultdict(list)
+        shown = {m["marker"] for group in groups.values() for m in group["messages"]}
+        for send, event_id, _ in (row for row in saved if row[0]["marker"] not in shown):
+            reason = attribute_absence(history, store, send, event_id)
+            history.statistics[f"absent: {reason or 'UNEXPLAINED'}"] += 1
+            if not reason:
+                unexplained[send["group_id"]].append(event_id)
+        for group_id, event_ids in unexplained.items():
+            yield (
+                f"{store['name']} ({groups.get(group_id, {}).get('membership')}) in {group_id[:6]} "
+                f"lacks {len(event_ids)}: {history.describe_event(event_ids[0])} .. "
+                f"{history.describe_event(event_ids[-1])}"
+            )
 
 
 def corrupt_record(history, rule):
@@ -1420,7 +1690,7 @@ def corrupt_record(history, rule):
         history.record["lan_links"], history.record["calls"] = [[store["device"], "copy"]], []
         history.record["faults"] = [{"kind": "island", "nodes": [], "start": 0, "end": 1e17}]
         history.stores.append(dict(store, index=len(history.stores), device="copy", feed=[]))
-    elif rule in ("no_loss", "agreement"):
+    elif rule in ("no_loss", "agreement", "attribution"):
         group["messages"] = [m for m in group["messages"] if m["event_id"] != entry["event_id"]]
     elif rule == "entitlement":
         next(
@@ -1510,6 +1780,33 @@ def corrupt_record(history, rule):
         history.record["downloads"][0]["hash"] = "0"
     elif rule == "deadline":
         next(e for e in entries if e not in own)["time"] += 10_000
+    elif rule == "probes":
+        send["is_probe"] = True
+        store["feed"].remove(entry)
+    elif rule == "full_device":
+        fault = {"kind": "device-full", "nodes": [store["device"]], "end": 1e17}
+        history.record["faults"].append(fault | {"start": history.record["start"]})
+        saved[own[-1]["event_id"]].pop("file_hash", None)
+        saved[own[-1]["event_id"]].update(urgent=True, parent=None, refusal=[507, ""])
+    elif rule == "idle_traffic":
+        store["idle"][1]["byte_count"] += 10**6
+    elif rule == "late_marks":
+        del group["members"][store["user_id"]]
+        removal = {"changes": [{"action": "remove", "user_id": store["user_id"]}]}
+        store["feed"].append(
+            entry
+            | {
+                "event_id": "removal",
+                "kind": "membership",
+                "membership": removal,
+                "message": None,
+                "time": 0,
+            }
+        )
+    elif rule == "gaps":
+        own_message["follows_gap"] = True
+    elif rule == "recipients":
+        group["receipts"][own_message["event_id"]], own_message["recipient_count"] = [], 1
     elif rule == "responses":
         history.record["calls"][0]["status"] = 500
 
@@ -1545,12 +1842,20 @@ def main():
         "--lines", type=int, default=6, help="the number of violations to print per rule"
     )
     parser.add_argument("--statistics", action="store_true")
+    parser.add_argument("--rules", nargs="+", choices=RULES, default=list(RULES))
     arguments = parser.parse_args()
     sys.setrecursionlimit(100_000)
     text = arguments.record.read_text()
     history, is_failure = History(json.loads(text)), False
-    for name, (promises, check) in RULES.items():
+    earlier_record = history.record.get("before_probes")
+    earlier_history = earlier_record and History(earlier_record)
+    for name in arguments.rules:
+        promises, check = RULES[name]
         violations = list(check(history))
+        if earlier_history and not arguments.corrupt:
+            violations += [
+                f"BEFORE PROBES {v}" for v in check(earlier_history) if v not in violations
+            ]
         if arguments.corrupt:
             corrupted = History(json.loads(text))
             corrupt_record(corrupted, name)

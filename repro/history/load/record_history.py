@@ -12,7 +12,9 @@ import glob
 import hashlib
 import itertools
 import json
+import os
 import random
+import re
 import shutil
 import signal
 import sys
@@ -25,6 +27,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
+from packet_delay import install_packet_delay
 from relay_clock import RelayClock
 from support import (
     ContractError,
@@ -40,16 +43,20 @@ ACTIONS = (
     "add add outdated remove remove leave promote demote rename readmit link revoke reset "
     "recover create direct"
 )
-ACTIONS += " remove_dropped everywhere"
+ACTIONS += " remove_dropped everywhere cancel_add"
 LOCAL_ACTIONS = "transfer read dismiss download delete_files batch cancel"
 DEVICE_FAULTS = (
-    "kill term pause offline cut cut_in cut_out slow restore restore_drafts rollback full"
+    "kill term pause offline cut cut_in cut_out slow restore restore_drafts rollback full flap"
 )
 RELAY_FAULTS = (
     "kill term pause wipe rollback full full_all overload partition one_way isolate kill_all "
-    "kill_two slow replace"
+    "kill_two slow replace cut_links corrupt delete_index"
 )
 LAN_PORT = 7450
+DEVICE_DISK_SIZE = 1 << 30
+PROBE_WAIT_S = 12
+MAX_POLL_COUNT, MAX_LIST_LENGTH = 20, 10_000
+IDLE_INTERVAL_S = 6
 now = time.monotonic
 
 
@@ -67,6 +74,17 @@ def summarize_message(message):
     return summary | {"marker": text.partition(" ")[0], "text_hash": hash_bytes(text.encode())}
 
 
+def corrupt_log(generator, log_directory):
+    """Flip 20 random bits in the written part of each file in `log_directory`."""
+    for path in sorted(path for path in log_directory.rglob("*") if path.is_file()):
+        content = path.read_bytes().rstrip(b"\0")
+        with path.open("r+b") as file:
+            for _ in range(20 if len(content) > 4096 else 0):
+                offset = generator.randrange(4096, len(content))
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ (1 << generator.randrange(8))]))
+
+
 class Recorder:
     def __init__(self, environment, arguments):
         self.environment, self.arguments = environment, arguments
@@ -76,7 +94,7 @@ class Recorder:
             key: []
             for key in ("stores", "sends", "faults", "calls", "exits", "errors", "downloads")
         }
-        self.record |= {"lan_links": [], "low_power_devices": [], "cascades": []}
+        self.record |= {"lan_links": [], "low_power_devices": [], "cascades": [], "cpu_usage": []}
         self.lan_devices = []
         self.record["arguments"] = {key: str(value) for key, value in vars(arguments).items()}
 
@@ -100,7 +118,9 @@ class Recorder:
     # Devices
 
     def create_device(self, user, **options):
-        device = self.network.create_device(f"u{user['index']}d{len(user['devices'])}", **options)
+        device = self.network.create_device(
+            f"u{user['index']}d{next(user['device_counter'])}", **options
+        )
         device.user, device.lock, device.is_available, device.is_lost = (
             user,
             threading.Lock(),
@@ -113,6 +133,7 @@ class Recorder:
         self.begin_store(device, "init")
         self.start_device(device)
         self.devices.append(device)
+        self.start_thread(self.poll_operations, device)
         return device
 
     def configure_device(self, device):
@@ -197,11 +218,16 @@ class Recorder:
         generator = self.create_random("setup")
         if self.arguments.retention:
             self.install_relay_clock()
+        self.install_device_disks()
+        if self.arguments.max_round_trip:
+            install_packet_delay(
+                self.environment, self.arguments.max_round_trip, self.arguments.seed
+            )
         self.network = Network(self.environment, self.arguments.relays)
         if self.arguments.retention:
             self.network.change_directory("set-retention", "--days", 30)
         for index in range(self.arguments.users):
-            user = {"index": index, "devices": []}
+            user = {"index": index, "devices": [], "device_counter": itertools.count()}
             self.users.append(user)
             first = self.create_device(user)
             user |= {"id": first.get_user_id(), "recovery_key": first.recovery_key}
@@ -219,10 +245,28 @@ class Recorder:
                 self.set_role(members[0]["devices"][0], group_id, user["id"], "admin")
         time.sleep(3)
         self.witness = self.users[0]["devices"][1]  # User 0 is never the target of an exclusion.
-        self.witness.is_witness = self.witness.store["is_witness"] = True
-        self.witness.lock.acquire()
-        self.witness.is_available = False
-        self.witness.stop()
+        self.stop_witness(self.witness)
+
+    def stop_witness(self, witness):
+        witness.is_witness = witness.store["is_witness"] = True
+        witness.lock.acquire()
+        witness.is_available = False
+        witness.stop()
+
+    def install_device_disks(self):
+        """Mount a tmpfs on each device's data directory before `init` creates its store."""
+        allocate_path, lock = self.environment.allocate_path, threading.Lock()
+
+        def allocate_mount_point(name):
+            with lock:
+                path = allocate_path(name)
+            if re.fullmatch(r"u\d+d\d+", name):
+                path.mkdir()
+                options = f"size={DEVICE_DISK_SIZE},mode=700"
+                run_command("mount", "-t", "tmpfs", "-o", options, "tmpfs", path)
+            return path
+
+        self.environment.allocate_path = allocate_mount_point
 
     def install_relay_clock(self):
         self.relay_clock, start_process = (
@@ -276,8 +320,14 @@ class Recorder:
     def create_send(self, generator, device, group_id):
         marker = f"m{next(self.send_counter)}"
         recent = device.recent_messages.get(group_id, [])[-generator.choice((5, 5, 5, 500)) :]
-        text = f"{marker} " + "x" * min(60_000, int(generator.lognormvariate(4.3, 1.3)))
-        body = {"text": text, "idempotency_key": marker, "urgent": generator.random() < 0.04}
+        text = f"{marker} " + "x" * min(
+            60_000, int(self.arguments.text_scale * generator.lognormvariate(4.3, 1.3))
+        )
+        body = {
+            "text": text,
+            "idempotency_key": marker,
+            "urgent": generator.random() < self.arguments.urgent_ratio,
+        }
         body["parent"] = (
             generator.choice(recent)["event_id"] if recent and generator.random() < 0.3 else None
         )
@@ -357,25 +407,36 @@ class Recorder:
             send["was_unknown"] = True
         self.pending_sends[send["marker"]] = (device, send)
 
-    def poll_operations(self):
-        active_markers = set()
-        with ThreadPoolExecutor(16) as executor:
-            while not self.is_finished:
-                time.sleep(0.2)
-                for marker, (device, send) in list(self.pending_sends.items()):
-                    if device.store["index"] != send["store"] or device.is_lost:
-                        self.pending_sends.pop(marker, None)
-                    elif (
-                        device.is_available
-                        and marker not in active_markers
-                        and now() > send.get("next_poll", 0)
-                    ):
-                        send["next_poll"] = now() + min(3, (now() - send["time"]) / 5)
-                        active_markers.add(marker)
-                        future = executor.submit(self.poll_operation, device, send)
-                        future.add_done_callback(
-                            lambda _, marker=marker: active_markers.discard(marker)
-                        )
+    def poll_operations(self, device):
+        """Each device has its own thread, so that a paused one delays no other's save times."""
+        while not self.is_finished:
+            time.sleep(0.2)
+            sends = []
+            for marker, (sender, send) in self.pending_sends.copy().items():
+                if sender is not device:
+                    continue
+                if device.store["index"] != send["store"] or device.is_lost:
+                    self.pending_sends.pop(marker, None)
+                elif device.is_available and now() > send.get("next_poll", 0):
+                    sends.append(send)
+            if len(sends) > MAX_POLL_COUNT:
+                self.record_save_times(device, sends)
+            for send in sorted(sends, key=lambda send: send.get("next_poll", 0))[:MAX_POLL_COUNT]:
+                send["next_poll"] = now() + min(1, (now() - send["time"]) / 5)
+                self.poll_operation(device, send)
+
+    def record_save_times(self, device, sends):
+        """Bound the save times of many `sends` with one request per group."""
+        sends = [send for send in sends if "operation_ids" in send and "save_time" not in send]
+        for group_id in {send["group_id"] for send in sends}:
+            with suppress(ContractError, ValueError):
+                page = device.request_json("GET", f"/v1/groups/{group_id}/operations")
+                unsaved_ids = {operation["operation_id"] for operation in page["operations"]}
+                for send in (send for send in sends if send["group_id"] == group_id):
+                    if send["operation_ids"][0] in unsaved_ids:
+                        send["last_unsaved_time"] = now()
+                    elif len(unsaved_ids) < MAX_LIST_LENGTH:
+                        send["save_time"] = now()
 
     def poll_operation(self, device, send):
         if "operation_ids" not in send:
@@ -397,11 +458,16 @@ class Recorder:
             sorted(operation["relays"]),
             operation["error"],
         ]
+        if operation["state"] in ("queued", "sealed"):
+            send["last_unsaved_time"] = now()
         if not send["states"] or send["states"][-1][1:] != state:
-            send["states"].append([now(), *state])
+            save_time = send.get("save_time") if operation["state"] == "saved" else None
+            send["states"].append([save_time or now(), *state])
         if operation["state"] in ("saved", "failed", "absent"):
             if operation["state"] == "failed":
                 send["failed_text_hash"] = hash_bytes((operation["text"] or "").encode())
+                send["next_poll"] = now() + 3  # It is queued again if the exclusion is void.
+                return
             if operation["state"] == "saved" and send["marker"].endswith("7"):
                 self.submit_send(device, send)  # Repeats the idempotency key.
             self.pending_sends.pop(send["marker"], None)
@@ -525,6 +591,18 @@ class Recorder:
             )
         if roles.get(user["id"]) != "admin":
             return False
+        if action == "close":
+            if group_id in self.group_ids[:2]:
+                return False
+            return self.call_api(actor, action, "POST", f"{base}/close", {}, group_id=group_id)
+        if action == "cancel_add":
+            user_ids = [c["user_id"] for c in group["queued_changes"] if c["role"]]
+            if not user_ids:
+                return False
+            path = f"{base}/queued-changes/{user_ids[0]}"
+            return self.call_api(
+                actor, action, "DELETE", path, group_id=group_id, target=user_ids[0]
+            )
         others = [i for i in roles if i not in (user["id"], self.users[0]["id"])]
         candidates = {
             "add": [other["id"] for other in self.users if other["id"] not in roles],
@@ -577,7 +655,8 @@ class Recorder:
         )
         if action == "transfer":
             target = generator.choice([device for device in self.devices if device.is_available])
-            after = max(0, actor.get_status()["sequence"] - generator.choice((20, 200, 100_000)))
+            entries = store["feed"][: -generator.choice((20, 200, 100_000))]
+            after = entries[-1]["sequence"] if entries else 0
             call = {
                 "action": "export",
                 "store": store["index"],
@@ -619,9 +698,11 @@ class Recorder:
             for send in sends:
                 send["was_unknown"] = True
             with suppress(ContractError):
-                actor.request_json(
+                response = actor.request_json(
                     "POST", f"{base}/messages/batch", {"messages": [send["body"] for send in sends]}
                 )
+                for send, operation_id in zip(sends, response["operation_ids"], strict=True):
+                    send |= {"operation_ids": [operation_id], "accepted_time": now()}
             self.pending_sends.update({send["marker"]: (actor, send) for send in sends})
         elif action == "storm":
             sends = [
@@ -753,7 +834,7 @@ class Recorder:
             ):
                 return
             self.sleep_during_run(duration_s)
-        with self.record_fault(f"device-{kind}", device):
+        with self.record_fault(f"device-{kind}", device) as fault:
             if kind in ("cut", "cut_in", "cut_out"):
                 heal = self.network.block_packets(
                     [(device, None)] * (kind != "cut_in") + [(None, device)] * (kind != "cut_out")
@@ -764,6 +845,16 @@ class Recorder:
                 device.host.set_rate(generator.choice((60, 250, 1000)))
                 self.sleep_during_run(duration_s)
                 return device.host.set_rate(None)
+            if kind == "full":
+                return self.fill_device_disk(device, duration_s, fault)
+            if kind == "flap":
+                end_time = now() + duration_s
+                while self.is_running() and now() < end_time:
+                    heal = self.network.block_packets([(device, None), (None, device)])
+                    time.sleep(generator.uniform(0.2, 4))
+                    heal()
+                    time.sleep(generator.uniform(0.05, 1))
+                return
             device.is_available = False
             if kind == "pause":
                 device.process.send_signal(signal.SIGSTOP)
@@ -785,8 +876,6 @@ class Recorder:
             elif kind == "cascade":
                 self.sleep_during_run(duration_s)
                 self.interrupt_cascade(generator, device)
-            elif kind == "full":
-                self.fill_device_disk(device, backup_directory, duration_s)
             else:
                 if kind == "rollback":
                     shutil.copytree(device.data_directory, backup_directory)
@@ -794,10 +883,13 @@ class Recorder:
                     self.sleep_during_run(duration_s)
                     device.is_available = False
                     device.process.kill()
-                    shutil.rmtree(device.data_directory)
-                    shutil.copytree(backup_directory, device.data_directory)
+                    clear_directory(device.data_directory)
+                    shutil.copytree(backup_directory, device.data_directory, dirs_exist_ok=True)
                 else:
-                    device.restore_backup(backup_directory, device.user["recovery_key"])
+                    clear_directory(device.data_directory)
+                    command = ["restore", "--data-dir", device.data_directory, backup_directory]
+                    recovery_key = device.user["recovery_key"]
+                    run_command(self.environment.binary, *command, stdin_text=recovery_key + "\n")
                 shutil.rmtree(backup_directory)
                 device.store["end"] = now()
                 time.sleep(0.2)
@@ -847,30 +939,23 @@ class Recorder:
         thread.join()
         self.kill_repeatedly(generator, device, offline=generator.random() < 0.5)
 
-    def fill_device_disk(self, device, spare_directory, duration_s):
+    def fill_device_disk(self, device, duration_s, fault):
+        """Shrink the tmpfs of the running `device` to its used size for `duration_s`."""
         directory = device.data_directory
-        shutil.move(directory, spare_directory)
-        directory.mkdir()
-        size = sum(path.stat().st_size for path in spare_directory.iterdir())
-        run_command(
-            "mount", "-t", "tmpfs", "-o", f"size={size + (24 << 20)},mode=700", "tmpfs", directory
-        )
-        shutil.copytree(spare_directory, directory, dirs_exist_ok=True)
-        shutil.rmtree(spare_directory)
-        self.start_device(device)
-        with suppress(OSError), (directory / "filler").open("wb", buffering=0) as filler:
-            for _ in range(4096):
-                filler.write(bytes(1 << 16))
+
+        def try_shrink():
+            # The remount fails if the store has grown since its size was read.
+            with suppress(ContractError):
+                size = shutil.disk_usage(directory).used
+                run_command("mount", "-o", f"remount,size={size}", directory)
+                return True
+
+        wait_until(try_shrink, f"the disk of {device.name} is full")
         self.sleep_during_run(duration_s)
-        (directory / "filler").unlink()
-        self.sleep_during_run(2)
+        with suppress(ContractError):
+            fault["is_storage_full"] = device.get_status()["is_storage_full"]
+        run_command("mount", "-o", f"remount,size={DEVICE_DISK_SIZE}", directory)
         self.check_process(device, "full disk")
-        device.is_available = False
-        device.process.kill()
-        shutil.copytree(directory, spare_directory)
-        run_command("umount", directory)
-        directory.rmdir()
-        shutil.move(spare_directory, directory)
 
     def inject_relay_faults(self, kinds):
         generator = self.create_random(f"relay faults {kinds}")
@@ -916,7 +1001,7 @@ class Recorder:
         }.get(kind, relays[:1])
         relay = targets[0]
         with self.record_fault(f"relay-{kind}", *targets) as fault:
-            if kind in ("partition", "one_way", "isolate"):
+            if kind in ("partition", "one_way", "isolate", "cut_links"):
                 split = generator.randint(1, len(relays) // 2) if kind == "partition" else 1
                 devices = generator.sample(self.devices, len(self.devices))
                 half = len(devices) // 2
@@ -928,9 +1013,8 @@ class Recorder:
                 elif kind == "one_way":
                     pairs = [generator.choice(((relay, None), (None, relay)))]
                 else:
-                    pairs = [(relay, other) for other in relays[1:]] + [
-                        (other, relay) for other in relays[1:]
-                    ]
+                    peers = relays[1:3] if kind == "cut_links" else relays[1:]
+                    pairs = [pair for peer in peers for pair in ((relay, peer), (peer, relay))]
                 heal = self.network.block_packets(pairs)
                 self.sleep_during_run(duration_s)
                 return heal()
@@ -954,6 +1038,12 @@ class Recorder:
                     target.process.kill()
             if kind == "wipe":
                 clear_directory(relay.data_directory)
+            if kind == "delete_index":
+                shutil.rmtree(relay.data_directory / "index")
+            if kind == "corrupt":
+                corrupt_log(generator, relay.data_directory / "log")
+            if kind in ("corrupt", "delete_index"):
+                return relay.restart()
             if kind == "rollback":
                 snapshot = shutil.copytree(
                     relay.data_directory, self.environment.root / f"snapshot-{now()}"
@@ -991,11 +1081,24 @@ class Recorder:
 
     # Phases
 
-    def run(self):
-        self.start_network()
+    def sample_cpu_usage(self):
+        """Record the busy fraction of this process's cores once per second."""
+        names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+        previous_idle, previous_total = 0, 0
+        while not self.is_finished:
+            rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+            ticks = [[int(value) for value in row[1:9]] for row in rows if row[0] in names]
+            idle, total = sum(row[3] + row[4] for row in ticks), sum(map(sum, ticks))
+            if previous_total:
+                usage = 1 - (idle - previous_idle) / (total - previous_total)
+                self.record["cpu_usage"].append([now(), usage])
+            previous_idle, previous_total = idle, total
+            time.sleep(1)
+
+    def start_workload(self):
         self.record["start"] = now()
         self.end_time = now() + self.arguments.seconds
-        self.start_thread(self.poll_operations)
+        self.start_thread(self.sample_cpu_usage)
         threads = [
             self.start_thread(self.send_messages),
             self.start_thread(self.inject_relay_faults, self.arguments.relay_faults.split()),
@@ -1024,15 +1127,22 @@ class Recorder:
                     1.5,
                 )
             )
-        for thread in threads:
+        return threads
+
+    def run(self):
+        self.start_network()
+        for thread in self.start_workload():
             thread.join()
         self.record["heal"] = now()
         online = [device for device in self.devices if not device.is_lost and not device.is_witness]
         for node in online + self.network.relays:
             self.check_process(node, "no fault")
-        time.sleep(self.arguments.settle)
+        time.sleep(max(0, self.arguments.settle - IDLE_INTERVAL_S))
+        self.measure_idle_traffic(online)
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(self.take_snapshot, online))
+        if self.arguments.probes:
+            self.run_probes(online)
         self.is_finished = True
         if self.arguments.keep:
             self.keep_stores(online)
@@ -1046,6 +1156,7 @@ class Recorder:
             if self.arguments.survivors
             else None
         )
+        self.record["survivor_names"] = [relay.name for relay in survivors]
         for relay in set(self.network.relays) - set(survivors):
             relay.process.kill()
         self.start_device(self.witness)
@@ -1053,6 +1164,43 @@ class Recorder:
         self.take_snapshot(self.witness)
         for send in self.record["sends"]:
             send.pop("body"), send.pop("file", None)
+
+    def measure_idle_traffic(self, devices):
+        def read_counters(device):
+            connectivity = device.request_json("GET", "/v1/connectivity")
+            byte_count = connectivity["received_bytes"] + connectivity["sent_bytes"]
+            return {
+                "time": now(),
+                "byte_count": byte_count,
+                "entry_count": len(device.store["feed"]),
+            }
+
+        for device in devices:
+            device.store["idle"] = [read_counters(device)]
+        time.sleep(IDLE_INTERVAL_S)
+        for device in devices:
+            device.store["idle"].append(read_counters(device))
+
+    def run_probes(self, devices):
+        """Send one message from each device to each of its groups, and take new snapshots.
+
+        A send starts rounds and rotations that can repair a stuck device, so the record keeps its
+        state from before the probes as `before_probes`.
+        """
+        sends = [
+            {key: value for key, value in send.items() if key not in ("body", "file")}
+            for send in self.record["sends"]
+        ]
+        self.record["before_probes"] = json.loads(json.dumps(self.record | {"sends": sends}))
+        generator = self.create_random("probes")
+        for device in devices:
+            for group_id in device.store["snapshot"]["groups"]:
+                send = self.create_send(generator, device, group_id)
+                send["is_probe"] = True
+                self.submit_send(device, send)
+        time.sleep(PROBE_WAIT_S)
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(self.take_snapshot, devices))
 
     def keep_stores(self, devices):
         for node in devices + self.network.relays:
@@ -1091,6 +1239,14 @@ class Recorder:
                     "operations"
                 ]
             ]
+            group["receipts"] = {
+                m["event_id"]: device.request_json(
+                    "GET", f"/v1/groups/{group_id}/messages/{m['event_id']}/receipts"
+                )["recipients"]
+                for m in [m for m in group["messages"] if m["recipient_count"] is not None][
+                    -20 if group["direct"] else 0 :
+                ]
+            }
             group["descending_ids"], cursor = [], ""
             while cursor is not None:
                 page = device.request_json(
@@ -1146,9 +1302,10 @@ def parse_arguments():
     defaults |= {
         "max_fault_seconds": 14,
         "concurrent_faults": "",
-    }  # Only partition, one_way and isolate may be concurrent.
+    }  # Only partition, one_way, isolate and cut_links may be concurrent.
     defaults |= {"lan_ratio": 0.0, "lan_degree": 2, "low_power_ratio": 0.0, "clock_skew": 0}
-    defaults |= {"retention": 0, "storm_size": 3000}
+    defaults |= {"retention": 0, "storm_size": 3000, "probes": 1}
+    defaults |= {"text_scale": 1, "urgent_ratio": 0.04, "max_round_trip": 0.0}
     for name, value in defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(value), default=value)
     parser.add_argument(
