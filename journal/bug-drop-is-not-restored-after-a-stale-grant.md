@@ -1,6 +1,6 @@
 # A dropped user loses its missed messages after a stale grant
 
-Rank 1. Status: fixed, except that nobody is told to readmit after a stale promotion.
+Rank 1. Status: fixed, except that a stale promotion needs a readmission.
 
 **Found by** an independent tester (a model) of recorded histories, in two forms.
 
@@ -13,7 +13,9 @@ Copying the void `Restore` unchecked would let its excluded author choose the in
 
 My first version restored that absence unasked. An independent tester (a model) of the fix showed that this shares messages from before the addition (`membership/stale_promotion_shares_messages_before_an_addition`).
 
+No event orders the void grant and those messages, so an admin must choose. Every device lists the user in `members_with_absence`, which `group show`, `read` and the web client's member list report.
+
 **Cost.** None. No stored event is judged differently.
 
 **Tests.** `readmission_after_a_void_one_restores_both_absences`, `readmission_after_a_stale_promotion_restores_the_absence`, and the scripts `history/second_readmission_omits_the_first_absence` and
-`history/stale_promotion_of_a_dropped_user_loses_its_messages`.
+`history/stale_promotion_of_a_dropped_user_loses_its_messages`. The expected failure is `stale_promotion_of_a_dropped_user_restores_its_absence`.

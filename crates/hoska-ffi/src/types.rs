@@ -108,6 +108,7 @@ struct GroupDetails {
     missed_count: u64,
     members: Vec<Member>,
     dropped_users: Vec<DroppedUser>,
+    members_with_absence: Vec<UserId>,
     queued_changes: Vec<QueuedChange>,
     queued_rename: Option<QueuedRename>,
     blocked_by: Vec<UserId>,

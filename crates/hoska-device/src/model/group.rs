@@ -149,6 +149,10 @@ pub struct GroupDetails {
     pub members: Vec<Member>,
     /// The users whose `membership` is `dropped`, by ascending ID.
     pub dropped_users: Vec<DroppedUser>,
+    /// The members who were dropped, and were added or promoted without the messages of that time, by
+    /// ascending ID. A readmission gives them those.
+    #[serde(default)]
+    pub members_with_absence: Vec<UserId>,
     /// This device's additions and leaves that wait for earlier drafts or a sync, or have failed,
     /// oldest first.
     pub queued_changes: Vec<QueuedChange>,

@@ -335,6 +335,16 @@ pub fn note_missed_messages(group: &GroupDetails, output: Output) {
             group.missed_count
         ));
     }
+    for member in group.members.iter().filter(|it| group.members_with_absence.contains(&it.user_id))
+    {
+        output.print_note(format!(
+            "{:?} lacks the messages from the time when that user was dropped. An admin can share \
+             them with `hoska group readmit {} {}`.",
+            member.name,
+            abbreviate_id(group.summary.group_id),
+            abbreviate_id(member.user_id)
+        ));
+    }
 }
 
 fn format_group(group: &GroupSummary) -> String {

@@ -58,6 +58,35 @@ testEachScreen("a dropped user and the admin are told, and one step readmits", a
   await findComposerInput(droppedPage).waitFor();
 });
 
+testEachScreen("a dropped user whom a stale admin has promoted is listed", async (fixture) => {
+  const { amina, bao, carlos, groupId } = await fixture.startGroup();
+  const [dana] = await fixture.startOfflineDevices(["Dana"]);
+  const membersPath = `groups/${groupId}/members`;
+  for (const device of [bao, carlos]) {
+    const { user_id } = await device.getIdentity();
+    await amina.call("PUT", `${membersPath}/${user_id}/role`, { role: "admin" });
+  }
+  await bao.importFrom(amina);
+  await amina.removeMember(groupId, bao);
+  await amina.sendTexts(groupId, ["Missed"]);
+  const { contact, user_id } = await dana.getIdentity();
+  await bao.call("POST", membersPath, { contacts: [contact] });
+  await carlos.importFrom(bao);
+  await carlos.call("PUT", `${membersPath}/${user_id}/role`, { role: "admin" });
+  await bao.importFrom(amina);
+  await amina.importFrom(carlos);
+
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  const row = page.getByRole("list", { name: "Missed messages" }).getByRole("listitem");
+  await row.filter({ hasText: "Dana" }).getByRole("button", { name: "Readmit" }).click();
+  await clickButton(page, "Readmit");
+  await row.waitFor({ state: "detached" });
+
+  await dana.importFrom(amina);
+  await findRow(await openConversationPage(fixture, dana), "Missed").waitFor();
+});
+
 testEachScreen(
   "the last admin hands over, and the successor renames and closes",
   async (fixture) => {

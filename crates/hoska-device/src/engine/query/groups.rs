@@ -85,6 +85,7 @@ impl Engine {
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
+                members_with_absence: group.list_absences().iter().map(|it| it.user).collect(),
                 queued_changes: transaction.describe_queued_changes(group_id)?,
                 queued_rename: transaction.describe_queued_rename(group_id)?,
                 blocked_by: blocked_by.into_iter().collect(),

@@ -65,6 +65,19 @@ fn removed_creator_does_not_stay_after_its_remover_has_left() {
     lost_phones::check_is_excluded(relay, group, &mut carol, &mut laptop);
 }
 
+#[test]
+fn creator_who_has_left_does_not_return_by_replacing_its_phone() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    create_group(relay, &mut bob, &mut [&mut laptop]);
+    leave_group(&mut phone, group);
+    relay.connect(&mut [&mut phone, &mut laptop, &mut bob]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    add_member(relay, group, &mut bob, &mut Peer::create_user("carol"), Role::Member);
+    lost_phones::check_is_excluded(relay, group, &mut bob, &mut laptop);
+}
+
 /// Demotes the user of `phone` on that device, and lets `admin` remove it.
 fn save_handover(relay: &mut Relay, group: GroupId, phone: &mut Peer, admin: &mut Peer) {
     let user_id = phone.get_user_id();
@@ -195,18 +208,69 @@ fn readmission_after_a_void_one_restores_both_absences() {
     assert_eq!(carol.get_texts(group), ["missed", "missed again"]);
 }
 
-#[test]
-fn readmission_after_a_stale_promotion_restores_the_absence() {
-    let relay = &mut Relay::default();
+/// Returns a group, its creator, and a dropped user whom a stale admin has promoted.
+fn promote_dropped_user(relay: &mut Relay) -> (GroupId, [Peer; 2]) {
     let (group, [mut alice, mut bob, mut granter, mut carol]) = drop_user(relay);
     bob.pull(&mut granter);
     bob.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
     bob.export().into_iter().for_each(|envelope| relay.store(envelope));
     relay.connect(&mut [&mut alice, &mut carol]);
+    (group, [alice, carol])
+}
+
+#[test]
+fn readmission_after_a_stale_promotion_restores_the_absence() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut carol]) = promote_dropped_user(relay);
     assert_eq!(carol.get_texts(group), NO_TEXTS);
-    alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
+    let user_ids = [carol.get_user_id()];
+    for peer in [&mut alice, &mut carol] {
+        assert_eq!(peer.get_group(group).unwrap().members_with_absence, user_ids);
+    }
+    alice.readmit_users(group, &user_ids).unwrap();
     relay.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(carol.get_texts(group), ["missed"]);
+    assert_eq!(carol.get_group(group).unwrap().members_with_absence, []);
+}
+
+#[test]
+#[should_panic(expected = "the absence is not restored")]
+fn stale_promotion_of_a_dropped_user_restores_its_absence() {
+    let (group, [_, mut carol]) = promote_dropped_user(&mut Relay::default());
+    assert_eq!(carol.get_texts(group), ["missed"], "the absence is not restored");
+}
+
+#[test]
+fn junior_admin_leaves_a_suspended_admin_and_its_removal_to_the_senior_one() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut phone, mut suspended, mut junior, mut mallory] =
+        ["alice", "bob", "suspended", "junior", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut junior, &mut mallory]);
+    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    add_member(relay, group, &mut phone, &mut suspended, Role::Admin);
+    suspended.remove(group, &mut mallory);
+    relay.connect(&mut [&mut suspended, &mut alice]);
+    add_member(relay, group, &mut alice, &mut junior, Role::Admin);
+    leave_group(&mut laptop, group);
+    laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut junior]);
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(list_admin_names(&mut alice, group), ["alice", "junior", "suspended"]);
+    assert_eq!(alice.get_group(group).unwrap().dropped_users, []);
+}
+
+#[test]
+fn delayed_removal_by_a_former_admin_keeps_its_target_from_reading() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut admin, mut mallory] = ["alice", "admin", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    admin.remove(group, &mut mallory);
+    alice.remove(group, &mut admin);
+    relay.connect(&mut [&mut alice]);
+    relay.connect(&mut [&mut admin, &mut alice]);
+    lost_phones::check_is_excluded(relay, group, &mut alice, &mut mallory);
 }
 
 #[test]

@@ -32,7 +32,7 @@
 /** @typedef {Omit<Member, "contact"> & {added_by_user_id: string, added_by_name: string, added_by_device_id: string}} DroppedUser */
 /** @typedef {{user_id: string, name: string, role: Member["role"] | null, is_removal: boolean, error: string | null}} QueuedChange */
 /** @typedef {{name: string, error: string | null}} QueuedRename */
-/** @typedef {{name: string, predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
+/** @typedef {{name: string, predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */

@@ -7,10 +7,11 @@ import { coalesceRuns } from "../tasks.js";
 import { createAvatar, createButton, createLines } from "../views/widgets.js";
 import { createGroupLabel, openDialog, openFormDialog } from "./dialog.js";
 
-/** @import {DroppedUser, QueuedChange, QueuedRename} from "../model.js" */
+/** @import {DroppedUser, Member, QueuedChange, QueuedRename} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
 /** @typedef {DroppedUser & {key: string, canDecide: boolean}} DroppedRow */
+/** @typedef {Member & {key: string, canDecide: boolean}} AbsenceRow */
 /** @typedef {QueuedChange & {key: string}} QueuedRow */
 
 const MIN_REFRESH_INTERVAL_MS = 100;
@@ -40,6 +41,10 @@ export class PendingMembers {
     this.#droppedList,
     createBox("actions is-leading", this.#readmitAllButton),
   );
+  #absenceList = createElement("ul", { ariaLabel: "Missed messages" });
+  #absenceRows = new KeyedList(this.#absenceList, (/** @type {AbsenceRow} */ row) =>
+    this.#renderAbsence(row),
+  );
   #queuedList = createElement("ul", { ariaLabel: "Queued changes" });
   #queuedRows = new KeyedList(this.#queuedList, (/** @type {QueuedRow} */ row) =>
     this.#renderQueued(row),
@@ -52,6 +57,7 @@ export class PendingMembers {
     "div",
     { hidden: true },
     this.#droppedSection,
+    this.#absenceList,
     this.#queuedList,
     this.#renameList,
   );
@@ -73,8 +79,15 @@ export class PendingMembers {
   async #refresh() {
     const conversation = this.#store.findConversation(this.#groupId);
     if (!conversation) return;
-    const { dropped_users, queued_changes, queued_rename } = await this.#store.api.getGroup(
-      this.#groupId,
+    const { members, members_with_absence, dropped_users, queued_changes, queued_rename } =
+      await this.#store.api.getGroup(this.#groupId);
+    const isAdmin = members.some(
+      ({ user_id, role }) => user_id === this.#store.ownUserId && role === "admin",
+    );
+    this.#absenceRows.update(
+      members
+        .filter(({ user_id }) => members_with_absence.includes(user_id))
+        .map((member) => ({ ...member, key: member.user_id, canDecide: isAdmin })),
     );
     const canDecide = conversation.groups.some(
       (group) => group.group_id === this.#groupId && group.dropped_count > 0,
@@ -88,7 +101,8 @@ export class PendingMembers {
     );
     this.#readmitAllButton.hidden = !canDecide || dropped_users.length < 2;
     this.#droppedSection.hidden = dropped_users.length === 0;
-    this.element.hidden = dropped_users.length + queued_changes.length === 0 && !queued_rename;
+    const rowCount = dropped_users.length + members_with_absence.length + queued_changes.length;
+    this.element.hidden = rowCount === 0 && !queued_rename;
     this.#renameRows.update(queued_rename ? [{ ...queued_rename, key: "rename" }] : []);
   }
 
@@ -137,6 +151,20 @@ export class PendingMembers {
     return createElement("li", {}, summary, origin);
   }
 
+  /** @param {AbsenceRow} row */
+  #renderAbsence(row) {
+    return createElement(
+      "li",
+      { className: "list-row is-wrapping" },
+      createAvatar(row.user_id, row.name),
+      createLines(createText("", row.name), "Was dropped, and lacks the messages of that time"),
+      row.canDecide &&
+        createButton("Readmit", () => this.#confirmReadmission([row]), {
+          className: "link-button",
+        }),
+    );
+  }
+
   /** @param {QueuedRow} row */
   #renderQueued({ user_id, name, role, is_removal, error }) {
     const [pending, failed] = role
@@ -168,7 +196,7 @@ export class PendingMembers {
     );
   }
 
-  /** @param {DroppedUser[]} users */
+  /** @param {{user_id: string}[]} users */
   #confirmReadmission(users) {
     const title = `Readmit ${formatCount(users.length, "person", "people")}?`;
     openFormDialog(
@@ -178,7 +206,7 @@ export class PendingMembers {
     );
   }
 
-  /** @param {DroppedUser[]} users */
+  /** @param {{user_id: string}[]} users */
   async #readmitUsers(users) {
     await this.#store.api.readmitUsers(
       this.#groupId,
