@@ -6,7 +6,7 @@ use std::time::Duration;
 use hoska_device::replica::{MAX_SYNC_AGE, Replica, TopicMode};
 use hoska_device::sync::ConnectionId;
 use hoska_wire::Topic;
-use hoska_wire::frame::DeviceFrame;
+use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
 
 use crate::faulty_relays::omit_live_events;
 use crate::history::History;
@@ -551,6 +551,40 @@ fn check_wait_for_restarted_relays(restarted_count: usize) {
         assert!(!can_peers_stand_in(world, author, history.topic));
         world.get_connectivity(author).edge.is_some()
     });
+}
+
+/// Returns an author with a draft, whose `Hello` every relay refuses.
+fn start_refusals() -> (World, Topic, usize) {
+    let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    for index in 0..3 {
+        let refusal = Refusal::Unavailable { retry_after_ms: 1000 };
+        world.relays[index].tamper = Box::new(move |frame| match frame {
+            RelayFrame::Welcome => vec![RelayFrame::Close(refusal.clone())],
+            frame => vec![frame],
+        });
+        world.reset_connection(author, index);
+    }
+    world.run_for(2 * PROMISE);
+    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    (world, history.topic, author)
+}
+
+#[test]
+fn peers_stand_in_for_relays_until_those_admit_the_device() {
+    for round_trip in [300, 1200, 2000].map(Duration::from_millis) {
+        let (mut world, topic, author) = start_refusals();
+        world.run_until(MAX_SYNC_AGE, |world| can_peers_stand_in(world, author, topic));
+        world.get_replica(author).groups_with_drafts.clear();
+        world.run_for(Duration::from_millis(100));
+
+        world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
+        world.devices[author].profile.round_trip = round_trip;
+        world.get_replica(author).groups_with_drafts.insert(topic);
+        world.run_until(3 * PROMISE, |world| {
+            assert!(!can_peers_stand_in(world, author, topic), "{round_trip:?}");
+            can_seal(world, author, topic)
+        });
+    }
 }
 
 #[test]

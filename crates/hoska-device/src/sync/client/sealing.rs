@@ -41,7 +41,7 @@ impl Client {
     /// Call it at each step, before any round starts. An outage lasts until the step after it.
     pub(super) fn follow_outage(&mut self, replica: &mut impl Replica, now: Time) {
         let (is_silent, request_time) =
-            (self.links.is_silent(now), self.freshness.get_request_time());
+            (self.links.has_outage(now), self.freshness.get_request_time());
         self.confirmations.set_suspended(replica, is_silent);
         if is_silent || self.outage.is_some() {
             self.freshness.record_gap(replica);

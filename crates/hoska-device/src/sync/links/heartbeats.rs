@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{ABANDON_TIMEOUT, Links};
-use crate::sync::link::Link;
+use crate::sync::link::{Link, Phase};
 use crate::sync::{ConnectionId, Time};
 
 /// The edge's interval for a few seconds after any other frame.
@@ -24,6 +24,17 @@ impl Links {
     /// Returns whether no subscribed connection is responsive.
     pub fn is_silent(&self, now: Time) -> bool {
         self.iter_subscribed().all(|(_, link)| !link.is_responsive(now))
+    }
+
+    /// Like [`Self::is_silent`]. A relay that refuses the device completes every handshake, so after a
+    /// refusal only a `Welcome` ends the outage.
+    pub fn has_outage(&self, now: Time) -> bool {
+        self.is_silent(now) || (self.is_refused && !self.is_admitted(now))
+    }
+
+    pub(super) fn is_admitted(&self, now: Time) -> bool {
+        self.iter_subscribed()
+            .any(|(_, link)| link.phase == Phase::Welcomed && link.is_responsive(now))
     }
 
     /// Returns whether the silence has lasted long enough to show the device as offline.

@@ -48,6 +48,8 @@ pub(super) struct Links {
     dialer: Dialer,
     /// The first relays that were dialed since [`Self::expedite_attempts`].
     awaited_relays: Option<Vec<RelayId>>,
+    /// Whether the latest handshake has ended without a `Welcome` while no connection worked.
+    is_refused: bool,
     credential_signature: Signature,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
@@ -73,6 +75,7 @@ impl Links {
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             awaited_relays: None,
+            is_refused: false,
             credential_signature: network.credential.signature,
             suspicions: RecentCount::new(FAULT_MEMORY),
             next_id: 0,
@@ -160,6 +163,7 @@ impl Links {
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
+            self.is_refused = false;
             self.dialer.record_welcome(link.relay, link.get_bounded_round_trip());
         }
     }
@@ -322,6 +326,8 @@ impl Links {
             }
         }
         self.remove_link(connection);
+        self.is_refused |=
+            matches!(phase, Phase::Connected | Phase::AwaitingWelcome(_)) && !self.is_admitted(now);
         self.failover_count += u64::from(index == Some(0) && !self.is_silent(now));
     }
 

@@ -126,11 +126,14 @@ impl Links {
     }
 
     fn iter_accept_delays(&self, min_accept_time: Time) -> impl Iterator<Item = Duration> {
-        (self.links.values())
-            .filter(move |link| {
-                link.phase == Phase::Accepted && link.last_progress >= min_accept_time
-            })
-            .map(|link| link.last_progress.saturating_sub(link.started_at))
+        let links = self.links.values().filter(move |link| link.last_progress >= min_accept_time);
+        links.filter_map(|link| match link.phase {
+            Phase::Accepted => Some(link.last_progress.saturating_sub(link.started_at)),
+            Phase::Connected | Phase::AwaitingWelcome(_) if self.is_refused => {
+                Some(link.round_trip)
+            }
+            _ => None,
+        })
     }
 
     /// Iterates over the edge and the auditors.
