@@ -273,6 +273,10 @@ pub trait Replica {
     /// A full store commits the control and urgent events, and then fails for the others.
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
 
+    /// Returns true if the store is full, and a measurement shows no space for `length` bytes of
+    /// ordinary events. It writes nothing.
+    fn lacks_space(&self, length: usize) -> bool;
+
     /// Lists queued uploads of `class` with a position above `after`, ascending, up to
     /// `max_count` and about `max_bytes` but at least one if there is any.
     fn list_uploads(

@@ -248,6 +248,11 @@ impl Replica for Engine {
         self.commit_by_priority(envelopes, Self::commit_arrivals)
     }
 
+    fn lacks_space(&self, length: usize) -> bool {
+        // Without a measurement, the next commit decides.
+        self.reserve.lacks_space(&self.connection, length as u64).unwrap_or(false)
+    }
+
     fn list_uploads(
         &mut self,
         class: Class,

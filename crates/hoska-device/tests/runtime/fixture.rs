@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hoska_device::model::{GroupId, NewGroup, NewMessage, Order};
+use hoska_device::model::{AttachmentContent, GroupId, NewFile, NewGroup, NewMessage, Order};
 use hoska_device::{Device, DeviceOptions, Engine, Environment};
 use hoska_relay::RelayConfig;
 use hoska_relay::ports::reserve_loopback_address;
@@ -92,4 +92,19 @@ pub async fn wait_for_messages(device: &Device, group: GroupId, count: usize) {
 
 pub async fn wait_until_saved(device: &Device) {
     wait_until(async || device.call(Engine::get_status).await.unwrap().unsaved == 0).await;
+}
+
+pub async fn send_file(device: &Device, group: GroupId, length: usize) {
+    let (name, media_type) = ("map".to_owned(), "application/octet-stream".to_owned());
+    let file = NewFile { name, media_type, bytes: vec![7; length].into() };
+    device.call(move |engine| engine.send_file(group, NewMessage::default(), file)).await.unwrap();
+}
+
+/// Requests the file of the first message in `group`, and returns whether it is that of [`send_file`].
+pub async fn read_first_file(device: &Device, group: GroupId, length: usize) -> bool {
+    let read_file = move |engine: &mut Engine| {
+        let page = engine.list_messages(group, None, Order::Ascending, 1)?;
+        engine.read_attachment(group, page.messages[0].event_id)
+    };
+    device.call(read_file).await.unwrap() == AttachmentContent::Complete(vec![7; length].into())
 }

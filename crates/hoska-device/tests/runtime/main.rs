@@ -5,6 +5,7 @@
 mod backups;
 mod calls;
 mod fixture;
+mod full_store;
 mod imports;
 mod lan;
 mod relays;

@@ -318,6 +318,10 @@ impl Replica for MemoryReplica {
         Ok(())
     }
 
+    fn lacks_space(&self, _: usize) -> bool {
+        self.is_disk_full
+    }
+
     fn list_uploads(
         &mut self,
         class: Class,

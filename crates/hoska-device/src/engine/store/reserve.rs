@@ -235,6 +235,16 @@ impl Reserve {
                 && database::get_unused_size(connection)? < SLACK_SIZE))
     }
 
+    /// Returns whether the store [is full](Self::is_full), and may not fit `length` bytes of ordinary events.
+    pub fn lacks_space(&self, connection: &Connection, length: u64) -> Result<bool, Error> {
+        // Rows and index entries can double a short event.
+        let growth = 2 * length + SLACK_SIZE;
+        let mut space = self.measure_space(connection)?;
+        space.store_size += growth;
+        space.checkpoint_size += growth;
+        Ok(!self.permits_growth(space, growth, Priority::Ordinary) && self.is_full(connection)?)
+    }
+
     /// Frees the space for committing the open transaction and for a checkpoint, until
     /// [`Self::refill`]. It frees no more, because another program may take it meanwhile.
     pub fn release(&self, connection: &Connection) -> Result<(), Error> {

@@ -20,7 +20,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::sealing::Outage;
-use super::arrivals::commit_essential;
+use super::arrivals::RefusedDownloads;
 use super::backoff::{Backoff, RecentCount};
 use super::confirmations::Confirmations;
 use super::downloads::Downloads;
@@ -81,6 +81,7 @@ pub struct Client {
     request_time: Option<Time>,
     store_retry_time: Option<Time>,
     storage_full_count: RecentCount,
+    refused_downloads: RefusedDownloads,
     last_step_time: Option<Time>,
     is_caught_up: bool,
     received_bytes: u64,
@@ -121,6 +122,7 @@ impl Client {
             request_time: None,
             store_retry_time: None,
             storage_full_count: RecentCount::new(2 * STORAGE_FULL_BACKOFF.max),
+            refused_downloads: RefusedDownloads::default(),
             last_step_time: None,
             is_caught_up: false,
             received_bytes: 0,
@@ -211,6 +213,7 @@ impl Client {
             self.confirmations.get_deadline(now),
             self.freshness.get_deadline(now),
             self.request_time,
+            self.refused_downloads.get_deadline(),
             self.lookups.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),
         ];
@@ -303,7 +306,14 @@ impl Client {
         arrivals: Vec<Envelope>,
         now: Time,
     ) -> Result<(), Error> {
-        let Some(error) = commit_essential(replica, arrivals, Replica::receive)? else {
+        let Some(error) = self.refused_downloads.commit_essential(
+            replica,
+            &mut self.reconciler,
+            arrivals,
+            Replica::receive,
+            now,
+        )?
+        else {
             return Ok(());
         };
         self.record_store_error(&error);

@@ -27,6 +27,12 @@ impl Client {
         replica: &mut impl Replica,
         now: Time,
     ) -> Result<(), Error> {
+        if self.refused_downloads.advance(replica, &mut self.reconciler, now)
+            && replica.get_request_delay().is_some()
+            && let Err(error) = replica.expedite_requests()
+        {
+            self.record_store_error(&error);
+        }
         let Some(delay) = get_poll_delay(replica).filter(|_| self.links.edge().is_some()) else {
             // Otherwise a backoff that is longer than every connection would never end.
             if replica.get_request_delay().is_some() && !self.unreported_time.is_zero() {
@@ -96,13 +102,16 @@ impl Client {
     }
 
     /// Members upload what they are asked for, so they are not asked for an event whose fetch only
-    /// waits for the link.
+    /// waits for the link or for space.
     fn remove_unanswered_ids(&self, request: Request) -> Option<Request> {
         let Request::Broadcast { topic, payload } = &request else { return Some(request) };
         match hoska_group::Request::decode(payload) {
             Ok(mut decoded) if decoded.kind == RequestKind::LostEvents => {
                 let unanswered_ids = self.reconciler.list_unanswered_ids(*topic);
-                decoded.ids.retain(|id| !unanswered_ids.contains(&id.to_short()));
+                decoded.ids.retain(|id| {
+                    !unanswered_ids.contains(&id.to_short())
+                        && !self.refused_downloads.has_chunk(id)
+                });
                 let (topic, payload) = (*topic, decoded.encode().into());
                 (!decoded.ids.is_empty()).then_some(Request::Broadcast { topic, payload })
             }
@@ -112,7 +121,8 @@ impl Client {
 
     fn send_request(&mut self, request: Request, now: Time) {
         match request {
-            Request::Fetch { topic, ids, attempt } => {
+            Request::Fetch { topic, mut ids, attempt } => {
+                ids.retain(|id| self.refused_downloads.admit_request(id));
                 let ids = ids.iter().map(EventId::to_short).collect();
                 let wrap_hint = self.subscriptions.get_wrap_hint(topic);
                 self.reconciler.fetch_missing(topic, wrap_hint, ids, attempt);

@@ -88,6 +88,8 @@ impl Client {
                 self.mark_unsynced(replica);
             }
             (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);
+            // A relay that has failed may have lost messages, which only a round shows.
+            self.reconciler.unblock_messages();
         }
         let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));

@@ -18,7 +18,7 @@ use super::routes::MAX_ROUTE_COUNT;
 use super::{MAX_HOP_COUNT, PeerIdentity};
 use crate::Error;
 use crate::replica::{PeerReplica, SyncTime, TopicInterest, TopicMode};
-use crate::sync::arrivals::commit_essential;
+use crate::sync::arrivals::RefusedDownloads;
 use crate::sync::freshness::read_min_start_time;
 use crate::sync::path::{Path, Route};
 use crate::sync::reconciler::{QuerySink, Reconciler, Report, Response};
@@ -111,6 +111,7 @@ pub(super) struct Peer {
     arrivals: Vec<Envelope>,
     reconciler: Reconciler,
     requests: Requests,
+    refused_downloads: RefusedDownloads,
     next_heartbeat_time: Time,
     next_change_time: Time,
 }
@@ -164,6 +165,7 @@ impl Peer {
             arrivals: Vec::new(),
             reconciler,
             requests: Requests::default(),
+            refused_downloads: RefusedDownloads::default(),
             next_heartbeat_time: Time::ZERO,
             next_change_time: Time::ZERO,
         }
@@ -182,6 +184,7 @@ impl Peer {
             answer_time,
             self.reconciler.get_deadline(),
             self.requests.get_deadline(),
+            self.refused_downloads.get_deadline(),
         ];
         times.into_iter().flatten().fold(self.next_heartbeat_time, Time::min)
     }
@@ -354,15 +357,28 @@ impl Peer {
         if !self.arrivals.is_empty() {
             self.reconciler.check_pages(replica, now)?;
             let arrivals = std::mem::take(&mut self.arrivals);
-            if commit_essential(replica, arrivals, PeerReplica::receive_from_peer)?.is_some() {
+            let refusal = self.refused_downloads.commit_essential(
+                replica,
+                &mut self.reconciler,
+                arrivals,
+                PeerReplica::receive_from_peer,
+                now,
+            )?;
+            if refusal.is_some() {
                 self.reconciler.suspend_messages(now + STORAGE_FULL_DELAY);
                 self.requests.suspend(now + STORAGE_FULL_DELAY);
             } else {
                 self.requests.expedite(now);
             }
         }
-        self.own_requests =
-            self.requests.advance(replica, &mut self.reconciler, &self.downloaded, now)?;
+        self.refused_downloads.advance(replica, &mut self.reconciler, now);
+        self.own_requests = self.requests.advance(
+            replica,
+            &mut self.reconciler,
+            &mut self.refused_downloads,
+            &self.downloaded,
+            now,
+        )?;
         let reports = self.reconciler.advance(replica, &mut self.output, |_| None, now)?;
         // Each pass starts at the first topic, so an earlier start would never reach the last ones.
         if !self.reconciler.has_due_rounds(now) && std::mem::take(&mut self.has_peer_changed) {

@@ -10,6 +10,7 @@ use super::frame::MissingEvents;
 use crate::Error;
 use crate::replica::{MissingCursor, PeerReplica, TopicInterest};
 use crate::sync::Time;
+use crate::sync::arrivals::RefusedDownloads;
 use crate::sync::reconciler::Reconciler;
 
 const PAGE_LENGTH: usize = 1024;
@@ -44,6 +45,7 @@ impl Requests {
         &mut self,
         replica: &mut impl PeerReplica,
         reconciler: &mut Reconciler,
+        refused_downloads: &mut RefusedDownloads,
         interests: &[TopicInterest],
         now: Time,
     ) -> Result<Vec<MissingEvents>, Error> {
@@ -60,7 +62,8 @@ impl Requests {
             *self = Self { cursor: MissingCursor::default(), due_time: Some(now + PASS_INTERVAL) };
         }
         let mut ids_by_topic = BTreeMap::<_, Vec<ShortId>>::new();
-        for (topic, id) in events {
+        for (topic, id) in events.into_iter().filter(|(_, id)| refused_downloads.admit_request(id))
+        {
             ids_by_topic.entry(topic).or_default().push(id.to_short());
         }
         let mut requests = Vec::new();

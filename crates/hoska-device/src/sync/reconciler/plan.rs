@@ -53,6 +53,8 @@ impl RoundRequest {
 pub(super) struct Plan {
     /// Whether the class needs rounds other than the requested ones.
     pub is_automatic: bool,
+    /// Whether the store has refused events of the class, and would refuse them again.
+    pub lacks_space: bool,
     pub requests: BTreeMap<Path, RoundRequest>,
     outcomes: BTreeMap<Path, Outcome>,
     /// The repeated uploads of each path. A shared count would back off once for every path.

@@ -36,6 +36,22 @@ impl Reconciler {
         self.wake_topic(topic);
     }
 
+    /// Starts rounds of the messages of `topic` only to upload, until [`Self::unblock_messages`].
+    pub fn block_messages(&mut self, topic: Topic) {
+        if let Some(state) = self.topics.get_mut(&topic) {
+            state[Class::Message].plan.lacks_space = true;
+        }
+    }
+
+    pub fn unblock_messages(&mut self) {
+        for (&topic, state) in &mut self.topics {
+            if std::mem::take(&mut state[Class::Message].plan.lacks_space) {
+                self.wakeups.insert(topic, Time::ZERO);
+                self.needs_advance = true;
+            }
+        }
+    }
+
     /// Starts the due rounds up to `priority` for which there is room.
     pub(super) fn start_rounds(
         &mut self,
@@ -109,6 +125,12 @@ impl Reconciler {
         let Some(state) = self.topics.get(&topic) else { return Vec::new() };
         let (plan, running) = (&state[class].plan, &state[class].rounds);
         if !plan.is_automatic && plan.requests.is_empty() {
+            return Vec::new();
+        }
+        if plan.lacks_space
+            && !state.interest.has_imports
+            && plan.requests.values().all(|request| request.upload_time.is_none())
+        {
             return Vec::new();
         }
         let mut pending_paths =
