@@ -224,9 +224,17 @@ impl Writer {
         let mut is_busy = false;
         if let Some(lan) = &mut self.lan {
             is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
+            for (topic, ids) in lan.peers.take_peer_requests() {
+                self.client.fetch_for_peer(topic, ids, self.clock.get_time());
+            }
         }
         let previous_sequence = self.engine.get_feed_sequence();
         is_busy |= self.poll_relays(context);
+        for (topic, ids) in self.client.take_member_requests() {
+            if let Some(lan) = &mut self.lan {
+                is_busy |= lan.peers.fetch_for_member(&mut self.engine, topic, ids);
+            }
+        }
         // Peers learn of new events in their own step.
         is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
         self.publish_feed_sequence();

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::{Class, Envelope, EventId};
+use hoska_wire::{Class, Envelope, ShortId};
 
 use super::reconciler::Reconciler;
 use super::{STORE_RETRY_DELAY, Time};
@@ -23,7 +23,7 @@ pub(super) struct RefusedDownloads {
     /// The bytes of the longest commit that has been refused during this wait.
     max_length: usize,
     /// The refused chunks that have not been requested since.
-    chunk_ids: BTreeSet<EventId>,
+    chunk_ids: BTreeSet<ShortId>,
 }
 
 impl RefusedDownloads {
@@ -54,7 +54,7 @@ impl RefusedDownloads {
         for (id, topic, class) in events {
             match class {
                 // The chunks of a deleted file are known, and are downloaded again.
-                Class::Bulk => _ = self.chunk_ids.insert(id),
+                Class::Bulk => _ = self.chunk_ids.insert(id.to_short()),
                 _ if !unknown_ids.contains(&id.to_short()) => {}
                 Class::Message => reconciler.block_messages(topic),
                 Class::Control | Class::Urgent => return Err(error),
@@ -83,15 +83,15 @@ impl RefusedDownloads {
     }
 
     /// Returns false if `id` is a chunk that waits for space. The caller requests it otherwise.
-    pub fn admit_request(&mut self, id: &EventId) -> bool {
+    pub fn admit_request(&mut self, id: ShortId) -> bool {
         if self.measurement_time.is_none() {
-            self.chunk_ids.remove(id);
+            self.chunk_ids.remove(&id);
         }
         !self.has_chunk(id)
     }
 
-    pub fn has_chunk(&self, id: &EventId) -> bool {
-        self.chunk_ids.contains(id)
+    pub fn has_chunk(&self, id: ShortId) -> bool {
+        self.chunk_ids.contains(&id)
     }
 
     pub fn get_deadline(&self) -> Option<Time> {

@@ -103,6 +103,32 @@ async fn connected_peer_uploads_the_messages_of_a_device_that_is_never_online() 
     wait_for_messages(&cleo, group, 601).await;
 }
 
+/// Sends a file between a device on a LAN and a remote one, which only a third member connects.
+async fn send_file_across_a_connected_peer(is_sender_on_lan: bool) {
+    const FILE_LENGTH: usize = 300_000;
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(false, &[&ana]));
+    let cleo = fixture.start_device("cleo", DeviceOptions::default());
+    let group = create_group(&ben, &[&ana, &cleo]).await;
+    let (sender, reader) = if is_sender_on_lan { (&ana, &cleo) } else { (&cleo, &ana) };
+    wait_until(async || sender.call(move |engine| engine.get_group(group)).await.is_ok()).await;
+    send_file(sender, group, FILE_LENGTH).await;
+    wait_for_messages(reader, group, 1).await;
+    wait_until(async || read_first_file(reader, group, FILE_LENGTH).await).await;
+}
+
+#[tokio::test]
+async fn connected_peer_fetches_a_file_from_relays_for_a_device_on_its_lan() {
+    send_file_across_a_connected_peer(false).await;
+}
+
+#[tokio::test]
+async fn connected_peer_uploads_a_file_from_its_lan_for_a_remote_member() {
+    send_file_across_a_connected_peer(true).await;
+}
+
 #[tokio::test]
 async fn peer_receives_nothing_of_a_group_that_it_is_not_in() {
     let fixture = Fixture::new();

@@ -5,6 +5,7 @@ mod congestion;
 mod directories;
 mod frames;
 mod gaps;
+mod gateway;
 mod preconditions;
 mod requests;
 mod sealing;
@@ -19,6 +20,7 @@ use hoska_wire::{Class, Envelope, SignedDirectory, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use self::gateway::Gateway;
 use self::sealing::Outage;
 use super::arrivals::RefusedDownloads;
 use super::backoff::{Backoff, RecentCount};
@@ -67,6 +69,7 @@ pub struct Client {
     history: History,
     lookups: Lookups,
     waits: Waits,
+    gateway: Gateway,
     /// Input that waits for the next step.
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(ConnectionId, Topic, Bytes)>,
@@ -112,6 +115,7 @@ impl Client {
             history: History::new(StdRng::seed_from_u64(!seed)),
             lookups: Lookups::new(StdRng::seed_from_u64(seed.reverse_bits())),
             waits: Waits::default(),
+            gateway: Gateway::default(),
             arrivals: Vec::new(),
             broadcasts: Vec::new(),
             directory_pages: Vec::new(),
@@ -287,6 +291,7 @@ impl Client {
                 is_from_edge,
                 now,
             )? {
+                self.gateway.record_broadcast(topic, &payload);
                 replica.handle_broadcast(topic, &payload)?;
             }
         }

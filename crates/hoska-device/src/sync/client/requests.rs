@@ -110,7 +110,7 @@ impl Client {
                 let unanswered_ids = self.reconciler.list_unanswered_ids(*topic);
                 decoded.ids.retain(|id| {
                     !unanswered_ids.contains(&id.to_short())
-                        && !self.refused_downloads.has_chunk(id)
+                        && !self.refused_downloads.has_chunk(id.to_short())
                 });
                 let (topic, payload) = (*topic, decoded.encode().into());
                 (!decoded.ids.is_empty()).then_some(Request::Broadcast { topic, payload })
@@ -122,7 +122,7 @@ impl Client {
     fn send_request(&mut self, request: Request, now: Time) {
         match request {
             Request::Fetch { topic, mut ids, attempt } => {
-                ids.retain(|id| self.refused_downloads.admit_request(id));
+                ids.retain(|id| self.refused_downloads.admit_request(id.to_short()));
                 let ids = ids.iter().map(EventId::to_short).collect();
                 let wrap_hint = self.subscriptions.get_wrap_hint(topic);
                 self.reconciler.fetch_missing(topic, wrap_hint, ids, attempt);

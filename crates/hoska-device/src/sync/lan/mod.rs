@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::signature::PublicKey;
+use hoska_wire::{ShortId, Topic};
 use rand::rngs::StdRng;
 use rand::seq::IndexedMutRandom;
 use rand::{RngExt, SeedableRng};
@@ -60,6 +61,14 @@ impl Connection {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestSource {
+    Own,
+    Peer(ConnectionId),
+    /// A member that has asked through relays.
+    Member,
+}
+
 struct Dial {
     /// `None` while there is a connection.
     time: Option<Time>,
@@ -71,6 +80,8 @@ pub struct Peers {
     connections: BTreeMap<ConnectionId, Connection>,
     dials: BTreeMap<String, Dial>,
     router: Router,
+    /// What peers have requested in the last step, and this device lacks too.
+    peer_requests: Vec<(Topic, Vec<ShortId>)>,
     interests: Vec<TopicInterest>,
     /// The revision for which `interests` were listed.
     revision: Option<u64>,
@@ -89,6 +100,7 @@ impl Peers {
             connections: BTreeMap::new(),
             dials: BTreeMap::new(),
             router: Router::default(),
+            peer_requests: Vec::new(),
             interests: Vec::new(),
             revision: None,
             input_time: None,
@@ -161,6 +173,31 @@ impl Peers {
         self.iter_peers().filter(|peer| peer.is_authorized).count()
     }
 
+    /// Returns what peers have requested in the last step, for [`super::Client::fetch_for_peer`].
+    pub fn take_peer_requests(&mut self) -> Vec<(Topic, Vec<ShortId>)> {
+        std::mem::take(&mut self.peer_requests)
+    }
+
+    /// Fetches those of `ids` that this device lacks from its peers, because a member has requested
+    /// them through relays. Returns whether that needs a step.
+    pub fn fetch_for_member(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        ids: Vec<ShortId>,
+    ) -> bool {
+        if !self.iter_peers().any(|peer| peer.shares_topic(topic)) {
+            return false;
+        }
+        // The member repeats its request after a store error.
+        let ids = replica.filter_unknown(ids).unwrap_or_default();
+        let has_ids = !ids.is_empty();
+        if has_ids {
+            self.forward_request(RequestSource::Member, MissingEvents { topic, ids, hop_count: 0 });
+        }
+        has_ids
+    }
+
     /// Returns the latest time for the next [`Peers::step`], or `None` if only input needs one.
     pub fn get_deadline(&self) -> Option<Time> {
         let can_dial = self.count_free_handshakes(true) > 0;
@@ -219,30 +256,36 @@ impl Peers {
     /// there was any.
     fn forward_requests(&mut self) -> bool {
         let mut requests = Vec::new();
+        self.peer_requests.clear();
         for (&id, connection) in &mut self.connections {
             let Some(peer) = &mut connection.peer else { continue };
-            requests.extend(peer.own_requests.drain(..).map(|request| (None, request)));
-            requests.extend(peer.peer_requests.drain(..).map(|request| (Some(id), request)));
+            requests.extend(peer.own_requests.drain(..).map(|it| (RequestSource::Own, it)));
+            for request in peer.peer_requests.drain(..) {
+                self.peer_requests.push((request.topic, request.ids.clone()));
+                requests.push((RequestSource::Peer(id), request));
+            }
         }
         let has_requests = !requests.is_empty();
-        for (source, request) in requests {
-            let others = self.connections.iter_mut().filter(|(id, _)| Some(**id) != source);
-            let peers = others.filter_map(|(_, connection)| connection.peer.as_mut());
-            let mut peers = Vec::from_iter(peers.filter(|peer| peer.shares_topic(request.topic)));
-            if source.is_some() {
-                peers.iter_mut().for_each(|peer| peer.fetch_events(&request));
-            } else if peers.is_empty() || self.rng.random_range(0..peers.len()) > 0 {
-                // Every peer's pass yields the same request.
-                continue;
-            }
-            let hop_count = request.hop_count.saturating_add(source.is_some().into());
-            if let Some(peer) =
-                peers.choose_mut(&mut self.rng).filter(|_| hop_count < MAX_HOP_COUNT)
-            {
-                peer.send(&PeerFrame::Missing(MissingEvents { hop_count, ..request }));
-            }
-        }
+        requests.into_iter().for_each(|(source, request)| self.forward_request(source, request));
         has_requests
+    }
+
+    fn forward_request(&mut self, source: RequestSource, request: MissingEvents) {
+        let others =
+            self.connections.iter_mut().filter(|(id, _)| RequestSource::Peer(**id) != source);
+        let peers = others.filter_map(|(_, connection)| connection.peer.as_mut());
+        let mut peers = Vec::from_iter(peers.filter(|peer| peer.shares_topic(request.topic)));
+        let is_foreign = source != RequestSource::Own;
+        if is_foreign {
+            peers.iter_mut().for_each(|peer| peer.fetch_events(&request));
+        } else if peers.is_empty() || self.rng.random_range(0..peers.len()) > 0 {
+            // Every peer's pass yields the same request.
+            return;
+        }
+        let hop_count = request.hop_count.saturating_add(is_foreign.into());
+        if let Some(peer) = peers.choose_mut(&mut self.rng).filter(|_| hop_count < MAX_HOP_COUNT) {
+            peer.send(&PeerFrame::Missing(MissingEvents { hop_count, ..request }));
+        }
     }
 
     fn count_free_handshakes(&self, is_dialer: bool) -> usize {

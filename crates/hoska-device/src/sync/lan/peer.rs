@@ -431,12 +431,9 @@ impl Peer {
     /// Fetches the events of another peer's `request`.
     pub fn fetch_events(&mut self, request: &MissingEvents) {
         if let Some(interest) = self.downloaded.iter().find(|it| it.topic == request.topic) {
-            self.reconciler.fetch_missing(
-                request.topic,
-                interest.wrap_hint,
-                request.ids.clone(),
-                0,
-            );
+            let mut ids = request.ids.clone();
+            ids.retain(|id| self.refused_downloads.admit_request(*id));
+            self.reconciler.fetch_missing(request.topic, interest.wrap_hint, ids, 0);
         }
     }
 

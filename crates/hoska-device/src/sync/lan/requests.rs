@@ -62,7 +62,8 @@ impl Requests {
             *self = Self { cursor: MissingCursor::default(), due_time: Some(now + PASS_INTERVAL) };
         }
         let mut ids_by_topic = BTreeMap::<_, Vec<ShortId>>::new();
-        for (topic, id) in events.into_iter().filter(|(_, id)| refused_downloads.admit_request(id))
+        for (topic, id) in
+            events.into_iter().filter(|(_, id)| refused_downloads.admit_request(id.to_short()))
         {
             ids_by_topic.entry(topic).or_default().push(id.to_short());
         }

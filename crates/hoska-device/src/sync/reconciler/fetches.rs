@@ -42,6 +42,14 @@ pub(super) struct DuplicateBudget {
 }
 
 impl Reconciler {
+    /// From this attempt on, a fetch has the lowest priority.
+    pub const FIRST_REPEATED_ATTEMPT: u32 = 2;
+
+    /// Returns whether fetches for others must leave the rest of the queue to the device's own.
+    pub fn has_long_queue(&self) -> bool {
+        self.queue.len() >= MAX_QUEUED_FETCHES / 16
+    }
+
     /// Fetches what held events wait for. From the second `attempt` on, one more relay is asked.
     pub fn fetch_missing(
         &mut self,
@@ -55,7 +63,12 @@ impl Reconciler {
             let others = relays.get(HOME_COUNT..)?;
             others.get(index as usize % others.len().max(1)).copied()
         });
-        let fetch = Fetch { ids, extra_holder, is_repeated: attempt >= 2, ..Fetch::default() };
+        let fetch = Fetch {
+            ids,
+            extra_holder,
+            is_repeated: attempt >= Self::FIRST_REPEATED_ATTEMPT,
+            ..Fetch::default()
+        };
         self.start_fetch(topic, wrap_hint, fetch);
     }
 
