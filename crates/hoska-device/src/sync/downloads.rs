@@ -3,7 +3,7 @@
 //! A download belongs to the device and not to a connection. Any connection that offers the envelope
 //! continues it, so neither a reconnection nor a hedge repeats its bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -85,6 +85,23 @@ impl Downloads {
 
     pub fn get_deadline(&self) -> Option<Time> {
         self.work.get_deadline()
+    }
+
+    /// Returns whether `connection` owes an overdue fragment, so that none is requested there.
+    pub fn is_blocked(&self, connection: ConnectionId) -> bool {
+        let request = self.work.iter_on(connection).next();
+        request.is_some_and(|request| !self.work.is_usable(request.path, 0))
+    }
+
+    /// Lists the queries whose answers only blocked connections offer.
+    pub fn list_stalled_queries(&self) -> BTreeSet<RequestKey> {
+        let offers = self.downloads.iter().map(|download| &download.offers);
+        let stalled = offers.filter(|offers| offers.iter().all(|offer| self.is_blocked(offer.0)));
+        let find_query = |(connection, frame): &Offer| match frame {
+            RelayFrame::Answer { request_id, .. } => Some((*connection, *request_id)),
+            _ => None,
+        };
+        stalled.flatten().filter_map(find_query).collect()
     }
 
     /// Requests fragments as far as the windows allow, and forgets the oldest interrupted downloads.

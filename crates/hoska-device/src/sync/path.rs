@@ -48,7 +48,7 @@ pub(super) struct Route {
     pub relay: RelayId,
     pub unreachable_relays: Vec<RelayId>,
     pub is_responsive: bool,
-    /// Whether a query would wait long behind publishes.
+    /// Whether a query would wait long behind publishes, or its answer behind overdue fragments.
     pub is_backed_up: bool,
     /// When a fragment of a long envelope was last transferred.
     pub fragment_time: Time,

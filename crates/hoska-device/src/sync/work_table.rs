@@ -4,7 +4,7 @@
 //! proportion to their goodput, and nothing has to locate the bottleneck. An overdue request blocks
 //! its path and is repeated on another. If that hedge wins, the first path loses its other items.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::successors;
 use std::time::Duration;
 
@@ -140,6 +140,8 @@ pub(super) struct WorkTable<T> {
     pub latency: LatencyEstimator,
     /// Whether priorities other than 0 get the smallest window, so that they queue little before it.
     pub is_throttled: bool,
+    /// The requests that are overdue whatever the estimates are.
+    pub stalled_keys: BTreeSet<RequestKey>,
     limits: Limits,
     window: Window,
     path_windows: BTreeMap<Path, Window>,
@@ -166,6 +168,7 @@ impl<T: Clone> WorkTable<T> {
             latency: LatencyEstimator::default(),
             window: Window::new(limits.initial_window, limits.min_window..=limits.max_window),
             is_throttled: false,
+            stalled_keys: BTreeSet::new(),
             limits,
             path_windows: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -516,7 +519,8 @@ impl<T: Clone> WorkTable<T> {
             let overdue_time =
                 request.get_overdue_time(&self.latency, &self.window, self.drain_time);
             if request.state <= RequestState::Overdue {
-                request.state = if now < overdue_time && is_responsive(key.0) {
+                let has_progress = is_responsive(key.0) && !self.stalled_keys.contains(key);
+                request.state = if now < overdue_time && has_progress {
                     RequestState::Active
                 } else {
                     RequestState::Overdue

@@ -143,6 +143,13 @@ impl Simulation {
         self.wait_for_round(device, topic)?;
         let outcome = self
             .call_engine(device, |engine| engine.admit_members(Topic(topic.0), &admission, role))?;
+        // The device keeps a contact of its own user even if the call fails afterwards.
+        if self.records.get(device).is_some_and(|record| record.author.user == user)
+            && self.engine(device).get_identity()?.is_revoked
+        {
+            let contact_log = self.records[target].own_log.clone();
+            self.records[device].own_log.merge(&contact_log);
+        }
         if !matches!(outcome, Outcome::Refused) {
             let record = &mut self.records[device];
             let message_indexes = record.operations.keys().copied().collect();

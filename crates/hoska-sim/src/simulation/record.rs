@@ -26,7 +26,7 @@ pub struct Record {
     pub control_events: BTreeMap<Id, EventSet>,
     /// The number of applied messages, by key.
     pub message_counts: BTreeMap<Id, u32>,
-    /// The entries of the user's log in all applied events.
+    /// The entries of the user's log in all applied events, and in a contact that has revoked the device.
     pub own_log: Log,
     /// Whether `own_log` has ever had a link of the device. A reset can discard it.
     was_linked: bool,

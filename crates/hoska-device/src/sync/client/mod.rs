@@ -348,6 +348,7 @@ impl Client {
             .dispatch_queries(&mut (&mut self.links, &self.subscriptions, &mut self.sessions), now);
         let request_delay = self.get_request_delay();
         self.downloads.advance(&mut self.links, request_delay, now);
+        self.reconciler.set_stalled_queries(self.downloads.list_stalled_queries());
         self.answer_directory_requests(replica);
         self.links.flush(transport, now);
     }

@@ -91,7 +91,8 @@ impl Client {
             // A relay that has failed may have lost messages, which only a round shows.
             self.reconciler.unblock_messages();
         }
-        let routes = self.links.list_routes(|id| self.publisher.is_backed_up(id), now);
+        let is_backed_up = |id| self.publisher.is_backed_up(id) || self.downloads.is_blocked(id);
+        let routes = self.links.list_routes(is_backed_up, now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
         for route in self.reconciler.routes() {
             if route.is_responsive && !self.sessions.contains_key(&route.connection) {

@@ -113,6 +113,13 @@ impl Reconciler {
         self.table.discount_round_trip(key);
     }
 
+    /// Makes `keys` overdue. The latency of a query includes its fragments, so its own timeout can
+    /// be many times theirs.
+    pub fn set_stalled_queries(&mut self, keys: BTreeSet<RequestKey>) {
+        self.needs_advance |= keys != self.table.stalled_keys;
+        self.table.stalled_keys = keys;
+    }
+
     /// Updates the estimate that sizes the pages of a topic, from one page or one live event.
     pub fn record_event_lengths(&mut self, envelopes: &[Envelope]) {
         if let Some(first) = envelopes.first()
