@@ -81,8 +81,8 @@ every read can fail on a full disk, and a [publish that is repeated whole](bug-o
 At `212c7c0`, 7 of 10,000 seeds broke a promise other than the ten seconds. In six, a send or a grant stays queued: 72001165, 3072000412, 3072001509, 3072001733,
 3072002349 and 3072002461. Two were shrunk, and [wait for an announced leave](bug-newer-member-misses-a-stale-exclusion.md). The seventh is [3072000071](bug-former-member-is-shown-as-dropped.md).
 
-| Late seed | Cause in its shrunk scenario; none is fixed |
+| Late seed | Cause in its shrunk scenario |
 |---|---|
-| 64001344, 3070000360 | A device learns of its own revocation from a lookup and stops receiving. The checker counts only events that it can reach, so this is probably a gap of the checker. |
-| 3070009127 | A relay offers long events and withholds their fragments. The device accepts its further offers, and the fetch is hedged only after 9 s. |
+| 64001344, 3070000360 | A gap of the checker. A grant passes a device a contact of its own user that revokes it, and it stops receiving. The checker now adds that contact's log once the device shows `is_revoked`. |
+| 3070009127 | A relay offers long events and withholds their fragments. [Fixed](bug-withheld-fragments-delay-further-fetches.md). |
 | 3057001978 | At 30 kbit/s, an event of 16 KB is still one frame of 4 s. It is delivered and fetched at once, and receipts wait behind both copies. |
