@@ -106,5 +106,5 @@ pub async fn read_first_file(device: &Device, group: GroupId, length: usize) -> 
         let page = engine.list_messages(group, None, Order::Ascending, 1)?;
         engine.read_attachment(group, page.messages[0].event_id)
     };
-    device.call(read_file).await.unwrap() == AttachmentContent::Complete(vec![7; length].into())
+    device.call(read_file).await.unwrap() == AttachmentContent::Complete(vec![7; length])
 }
