@@ -19,9 +19,16 @@ The remover need no longer be an admin. The evidence ends with the review, so no
 | Exempt only a reset | A plain revocation would still lose the group. |
 | Leave if the remover's final cutoff lacks the revocation | It also covers a courier, but an accomplice can author that cutoff without a sync. |
 
-**Cost.** In a group with another admin, a creator's exported revocation is uploaded one round later, with the control events after it. Its notices are not delayed.
+A second independent tester (a model) found two gaps. Each has a script of that name in `repro/membership`, and a test in `mishaps/conflicts.rs`.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `removed_creator_stays_after_a_revocation_on_a_lan` | A sync with a LAN peer released the key, so the device was its own courier. | Only a sync with relays releases it. |
+| `creator_leaves_after_its_own_saved_revocation` | A postponed review kept the evidence after the key was uploaded. | A removal that applies after the release discards the evidence. |
+
+**Cost.** In a group with another admin, a creator's exported revocation is uploaded one round later (3 s with two relays down), with the control events after it. Its notices are not delayed.
 If a courier saves an honest creator's stale revocation, the creator stays (K3). If a thief and an admin save their handover before anyone saves the exported revocation, it stands,
 as it does without an export (K16). Before the automatic leave, the export undid it.
 
-**Tests.** In `mishaps/conflicts.rs`: `creator_stays_if_a_courier_has_saved_its_revocation`, the two after it, and `removed_creator_does_not_stay_after_its_remover_has_left`. The scripts
+**Tests.** In `mishaps/conflicts.rs`: `creator_stays_if_a_courier_has_saved_its_revocation`, the four after it, and `removed_creator_does_not_stay_after_its_remover_has_left`. The scripts
 `membership/junior_admin_with_a_revoked_device_removes_the_creator` and `membership/creator_returns_after_its_remover_steps_down`.

@@ -113,6 +113,9 @@ impl Transaction<'_> {
             if let Action::Restore(user) = action {
                 self.memory.answer_log.forget_user(user);
             }
+            if self.get_author().is_some_and(|own| action == Action::Remove(own.user)) {
+                self.forget_released_events(topic)?;
+            }
         }
         self.invite_concurrent_devices(topic, id)?;
         self.share_concurrent_key(topic, id, &live_siblings)

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_group::{Authored, DeviceKeys, Notice, seal_notice};
+use hoska_group::{Authored, DeviceKeys, Notice, SyncProgress, seal_notice};
 use hoska_wire::placement::list_covering_partitions;
 use hoska_wire::{Envelope, EventId, Seal, Topic};
 
@@ -84,6 +84,9 @@ impl Transaction<'_> {
 
     /// Uploads the group's own events among the queued ones. Call it before a merge, which follows them.
     pub(super) fn release_admissions(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.has_withheld_key(topic)? {
+            return Ok(());
+        }
         let query = "SELECT id FROM queued_invitations WHERE topic = ?";
         let mut events = Vec::new();
         for id in self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))? {
@@ -99,6 +102,9 @@ impl Transaction<'_> {
 
     /// Call it after any merge that is due, or when this device can no longer make one.
     pub fn release_invitations(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.has_withheld_key(topic)? {
+            return Ok(());
+        }
         self.release_admissions(topic)?;
         let delete = "DELETE FROM queued_invitations WHERE topic = ? RETURNING id";
         for id in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(EventId))? {
@@ -107,6 +113,15 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns true if a queued key waits for a sync with relays, for which no LAN peer stands in.
+    fn has_withheld_key(&self, topic: Topic) -> Result<bool, Error> {
+        let query =
+            "SELECT 1 FROM unverified_imports CROSS JOIN queued_invitations USING (id, topic)
+                     WHERE topic = ? AND is_withheld";
+        Ok(self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
+            && self.gate.has_row(query, [topic.0])?)
     }
 
     /// Returns the group to which `envelope`, the upload at `position`, is an invitation.

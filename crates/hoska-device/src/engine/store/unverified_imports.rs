@@ -52,6 +52,15 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?)
     }
 
+    /// Call it at a removal of this user. Relays may have had the released events before that removal.
+    pub fn forget_released_events(&mut self, topic: Topic) -> Result<(), Error> {
+        let Some(group) = self.find_group(topic)? else { return Ok(()) };
+        for id in self.list_released_ids(topic)?.into_iter().filter(|&id| group.contains(id)) {
+            self.gate.execute("DELETE FROM unverified_imports WHERE id = ?", [id.0])?;
+        }
+        Ok(())
+    }
+
     /// Trusts the withheld events among `envelopes`, which relays have supplied.
     pub fn verify_imports(&mut self, envelopes: &[Envelope]) -> Result<(), Error> {
         for envelope in envelopes.iter().filter(|envelope| is_control_event(envelope)) {

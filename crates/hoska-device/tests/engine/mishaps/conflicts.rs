@@ -1,5 +1,8 @@
 //! Concurrent changes whose outcome a device repairs or reports.
 
+use hoska_device::replica::{PeerReplica, Replica};
+use hoska_wire::Class;
+
 use super::*;
 
 #[test]
@@ -96,6 +99,48 @@ fn creator_stays_if_a_courier_has_saved_its_revocation() {
     save_handover(relay, group, &mut phone, &mut bob);
     relay.connect(&mut [&mut laptop, &mut bob]);
     assert_eq!(list_admin_names(&mut bob, group), ["alice", "bob"]);
+}
+
+#[test]
+fn lan_peer_does_not_release_the_revocation_of_a_removed_creator() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
+    save_handover(relay, group, &mut phone, &mut bob);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    laptop.set_relays_unreachable(true);
+    let times = [group, laptop.get_inbox()].map(|topic| (topic, laptop.read_clock()));
+    laptop.set_peer_synced_topics(times.into());
+    laptop.finish_work();
+    // A device uploads before its first round.
+    for upload in laptop.list_uploads(Class::Control, 0, usize::MAX, usize::MAX).unwrap() {
+        relay.store(upload.envelope);
+    }
+    laptop.set_relays_unreachable(false);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Removed);
+    lost_phones::check_is_excluded(relay, group, &mut bob, &mut laptop);
+}
+
+#[test]
+fn creator_stays_if_its_removal_arrives_during_a_postponed_review() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob, mut dave] = ["alice", "bob", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut [&mut dave]);
+    add_member(relay, group, &mut phone, &mut bob, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    // The review waits for this key, which has no wrap for the laptop.
+    dave.link_sibling("tablet");
+    dave.export().into_iter().for_each(|envelope| relay.store(envelope));
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    let envelopes = laptop.export();
+    laptop.deliver(relay.envelopes.clone());
+    laptop.mark_synced(group);
+    laptop.finish_work();
+    envelopes.into_iter().for_each(|envelope| relay.store(envelope));
+    laptop.set_control_synced(group, false);
+    save_handover(relay, group, &mut phone, &mut bob);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(list_admin_names(&mut laptop, group), ["alice", "bob"]);
 }
 
 #[test]
