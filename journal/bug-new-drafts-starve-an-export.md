@@ -7,7 +7,7 @@ Rank 3. Status: fixed.
 **Cause.** An export also sealed drafts that were written after its call, and each group's next draft starts another redial of 6 s.
 
 **Fix.** The call records the groups that have work. The export waits for relays only in those, until it has emptied each one's outbox once.
-It also restarts the redials that have not failed yet, because those may have begun before the uplink's return.
+It also restarts the redials that have not failed yet, because those may have begun before the uplink's return. A group with a LAN peer keeps its redial.
 
 **Cost.** A draft that is written during an export may be missing from it, and then stays `queued`.
 

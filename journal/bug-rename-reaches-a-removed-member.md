@@ -14,7 +14,7 @@ Another independent tester (a model) found that it also failed as "not permitted
 **Fix.** After that wait, the rename is queued with the additions and leaves, and `queued_rename` shows it. A restore or a saved demotion fails it visibly.
 `Engine::rename_group` still seals at once. The simulator calls that, so only the tests below cover the queue.
 
-**What remains.** An export seals the rename, and so does an offline device that has never used a relay (K13).
+**What remains.** An export seals the rename, and so does an offline device that has never used a relay (K13). [Removals and demotions](bug-own-removal-reaches-a-removed-member.md) do not wait.
 
 **Cost.** A round trip. While a rename is queued, the group cannot be closed, and a leave waits behind it.
 

@@ -18,5 +18,9 @@ A draft that joins an earlier one of its group shares that one's wait. The earli
 **Cost.** Unless the device is in offline mode, a message on a LAN without relays takes 6 s, or 2.5 s if attempts are refused. The thread that notices suspensions
 also runs while a topic has no confirmation.
 
+An independent tester (a model) found that a peer which stays for under 6 s each time never gets a draft (`clients/short_lan_connections_never_deliver_a_draft`).
+One restart per draft would deliver it, but would leak whenever the uplink comes with the second peer. The draft stays `queued` instead.
+The expected failure is `peer_that_connects_briefly_gets_a_draft_whose_attempts_have_failed`.
+
 **Tests.** `peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays`, `other_relays_are_dialed_again_after_a_short_suspension_in_a_partition`,
 `new_connection_ends_the_sealing_without_a_confirmation`, `first_peer_does_not_stand_in_on_the_failed_attempts_for_an_earlier_draft`. Scripts: `sync/lan_peer_stands_in_after_the_uplink_returns`, `history/fallback_survives_a_short_suspension`.

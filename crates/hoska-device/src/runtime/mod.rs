@@ -16,7 +16,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -215,9 +214,8 @@ impl Device {
             .await
     }
 
-    /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion waits as
-    /// [`Self::remove_member`] does. A demotion that changes nothing is repeated after a catch-up, and
-    /// fails without one.
+    /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one. A
+    /// demotion that changes nothing is repeated after the catch-up, and fails without one.
     pub async fn set_role(
         &self,
         group_id: GroupId,
@@ -228,40 +226,28 @@ impl Device {
             self.wait_for_group(group_id).await?;
             return self.exclude(move |engine| engine.set_role(group_id, user_id, role)).await;
         }
-        for _ in 0..2 {
-            let is_conclusive = self.demote_after_round(group_id, user_id).await?;
-            self.wait_for_precondition(Precondition::CatchUp).await?;
-            if is_conclusive {
-                return Ok(());
-            }
+        if self.exclude(move |engine| engine.try_demote(group_id, user_id)).await? {
+            return Ok(());
         }
-        let reason = "the user is no admin on this device, which has not caught up with the \
-                      group; connect and repeat the call";
-        Err(Error::NotPermitted(reason.into()))
+        self.exclude(move |engine| match engine.try_demote(group_id, user_id)? {
+            true => Ok(()),
+            false => {
+                let reason = "the user is no admin on this device, which has not caught up with the \
+                              group; connect and repeat the call";
+                Err(Error::NotPermitted(reason.into()))
+            }
+        })
+        .await
     }
 
-    /// Like [`Engine::remove_member`] for another user, followed by the wait of [`Self::exclude`]. The
-    /// removal binds the group's drafts at once. It is sealed after a comparison with relays, once
-    /// those are unreachable, or after 12 s.
+    /// Runs [`Engine::remove_member`] with [`Self::exclude`]. Use [`Self::leave_group`] for the own user.
     pub async fn remove_member(&self, group_id: GroupId, user_id: UserId) -> Result<(), Error> {
-        if self.call(move |engine| engine.start_removal(group_id, user_id)).await? {
-            self.finish_removal(group_id, user_id, Instant::now()).await?;
-        }
-        self.wait_for_precondition(Precondition::CatchUp).await.map(drop)
+        self.exclude(move |engine| engine.remove_member(group_id, user_id, None)).await
     }
 
-    /// Like [`Engine::remove_user`], with the waits of [`Self::remove_member`]. The result includes the
-    /// groups that the catch-up has revealed.
+    /// Like [`Engine::remove_user`]. The result includes the groups that the catch-up has revealed.
     pub async fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
-        let removals = self.call(move |engine| engine.start_removals(user_id)).await?;
-        let (mut group_ids, start_time) = (removals.finished_groups, Instant::now());
-        for group_id in removals.deferred_groups {
-            match self.finish_removal(group_id, user_id, start_time).await {
-                Err(Error::NotPermitted(_) | Error::NotFound { .. }) => {}
-                result => group_ids.extend(result?.then_some(group_id)),
-            }
-        }
-        self.wait_for_precondition(Precondition::CatchUp).await?;
+        let mut group_ids = self.exclude(move |engine| engine.remove_user(user_id)).await?;
         group_ids.extend(self.call(move |engine| engine.list_later_removals(user_id)).await?);
         group_ids.sort_unstable();
         group_ids.dedup();

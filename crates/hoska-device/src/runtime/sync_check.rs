@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Device;
-use crate::model::{GroupId, UserId};
 use crate::sync::Precondition;
 use crate::{Engine, Error};
 
@@ -46,33 +45,6 @@ impl Device {
                 Some(timeout) if self.poll_condition(timeout, is_ready).await? => {}
                 _ => return result,
             }
-        }
-    }
-
-    /// Calls [`Engine::finish_removal`] after a round, or [`SYNC_TIMEOUT`] after `start_time`. The target
-    /// of a removal that waited longer would read the other members' messages meanwhile.
-    pub(super) async fn finish_removal(
-        &self,
-        group_id: GroupId,
-        user_id: UserId,
-        start_time: Instant,
-    ) -> Result<bool, Error> {
-        let timeout = SYNC_TIMEOUT.saturating_sub(start_time.elapsed());
-        self.poll_condition(timeout, move |engine| engine.prepare_removal(group_id, user_id))
-            .await?;
-        self.call(move |engine| engine.finish_removal(group_id, user_id)).await
-    }
-
-    /// Calls [`Engine::try_demote`] after the same wait.
-    pub(super) async fn demote_after_round(
-        &self,
-        group_id: GroupId,
-        user_id: UserId,
-    ) -> Result<bool, Error> {
-        let demote = move |engine: &mut Engine| engine.try_demote(group_id, user_id);
-        match self.call_synced(demote).await {
-            Err(Error::NotSynced(_)) => self.call(demote).await,
-            result => result,
         }
     }
 

@@ -2,13 +2,10 @@
 //!
 //! A sealed one ends the concurrent grants. These are repeated after a sync to the same effect.
 //! Siblings follow the same order: a removal ends each addition whose device had not received it.
-//!
-//! A call's own removal also waits here for a round, during which it binds the group's drafts.
 
 use hoska_group::{DeviceKeys, NoticeItem, UserLog};
 use hoska_wire::{EventId, Topic};
 
-use super::membership::Timing;
 use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
@@ -17,107 +14,26 @@ use crate::model::{GroupId, UserId};
 /// Bounds a notice. A sibling may repeat the removal in the other groups.
 const MAX_KNOWN_GROUP_COUNT: usize = 1024;
 
-/// The groups of a call that removes a user.
-#[derive(Default)]
-pub(crate) struct Removals {
-    pub finished_groups: Vec<GroupId>,
-    /// Those that need [`Engine::finish_removal`].
-    pub deferred_groups: Vec<GroupId>,
-}
-
 impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups. The
     /// device repeats that in each other group after its next sync.
     pub fn remove_user(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
-        Ok(self.remove_from_all_groups(user_id, Timing::Immediate)?.finished_groups)
-    }
-
-    /// Like [`Self::remove_user`], but it defers the removals as [`Self::start_removal`] does.
-    pub(crate) fn start_removals(&mut self, user_id: UserId) -> Result<Removals, Error> {
-        self.remove_from_all_groups(user_id, Timing::AfterSync)
-    }
-
-    /// Like [`Self::remove_member`] for another user. If relays may have a removal that the device
-    /// lacks, it only queues this one, and returns true. [`Self::finish_removal`] should then follow.
-    pub(crate) fn start_removal(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-    ) -> Result<bool, Error> {
         self.discard_reviews(user_id);
         self.transact(|transaction| {
-            transaction.check_other_user(user_id)?;
-            if transaction.defer_removal(group_id, user_id)? {
-                return Ok(true);
+            if user_id == transaction.get_user_id()? {
+                return Err(Error::from_argument("user_id", "it is the caller's own"));
             }
-            transaction.request_removal(group_id, user_id).map(|()| false)
-        })
-    }
-
-    /// Returns false while a deferred removal waits for a round with reachable relays.
-    pub(crate) fn prepare_removal(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-    ) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM queued_removals WHERE topic = ? AND user = ? AND NOT is_done";
-        let is_queued = self.transact(|transaction| {
-            Ok(transaction.gate.has_row(query, (group_id.0, user_id.0))?)
-        })?;
-        Ok(!is_queued || self.prepare_sealing(group_id)?)
-    }
-
-    /// Seals a deferred removal unless a sync has, and fails if the events since forbid it. Returns
-    /// false if one of them has already ended the user's membership.
-    pub(crate) fn finish_removal(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-    ) -> Result<bool, Error> {
-        self.discard_reviews(user_id);
-        self.transact(|transaction| {
-            transaction.run_queued_removals(group_id)?;
-            let query =
-                "SELECT 1 FROM queued_removals WHERE topic = ? AND user = ? AND has_removed";
-            if transaction.gate.has_row(query, (group_id.0, user_id.0))? {
-                return Ok(true);
-            }
-            if transaction.is_granted_in(group_id, user_id)? {
-                transaction.cancel_queued_removal(group_id, user_id)?;
-                return transaction.remove_member(group_id, user_id).map(|()| true);
-            }
-            transaction.announce_removal_to_siblings(group_id, user_id).map(|()| false)
-        })
-        .or_else(|error| {
-            if error.is_refused_by_rules() {
-                // A later sync must not make a removal whose call was refused.
-                self.transact(|transaction| transaction.cancel_queued_removal(group_id, user_id))?;
-            }
-            Err(error)
-        })
-    }
-
-    fn remove_from_all_groups(
-        &mut self,
-        user_id: UserId,
-        timing: Timing,
-    ) -> Result<Removals, Error> {
-        self.discard_reviews(user_id);
-        self.transact(|transaction| {
-            transaction.check_other_user(user_id)?;
             transaction.gate.execute("DELETE FROM queued_removals WHERE user = ?", [user_id.0])?;
             transaction
                 .gate
                 .execute("DELETE FROM restored_removals WHERE user = ?", [user_id.0])?;
-            let (mut removals, mut granted_topics) = (Removals::default(), Vec::new());
+            let (mut group_ids, mut granted_topics) = (Vec::new(), Vec::new());
             let mut known_groups = Vec::new();
             for topic in transaction.list_live_groups()? {
                 let is_granted = transaction.is_granted_in(topic, user_id)?;
                 known_groups.extend(is_granted.then_some(topic));
-                if timing == Timing::AfterSync && transaction.defer_removal(topic, user_id)? {
-                    removals.deferred_groups.push(topic);
-                } else if is_accepted(transaction.remove_member(topic, user_id))? {
-                    removals.finished_groups.push(topic);
+                if is_accepted(transaction.remove_member(topic, user_id))? {
+                    group_ids.push(topic);
                     granted_topics.extend(is_granted.then_some(topic));
                 }
             }
@@ -137,7 +53,7 @@ impl Engine {
                     transaction.cancel_queued_removal(topic, user_id)?;
                 }
             }
-            Ok(removals)
+            Ok(group_ids)
         })
     }
 
@@ -154,39 +70,6 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    fn check_other_user(&mut self, user: UserId) -> Result<(), Error> {
-        match user == self.get_user_id()? {
-            true => Err(Error::from_argument("user_id", "it is the caller's own")),
-            false => Ok(()),
-        }
-    }
-
-    /// Queues the removal of `user` if it is permitted and the group lacks a current round, because a
-    /// member whose removal is saved could read it. Returns whether it has.
-    fn defer_removal(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
-        if !self.is_granted_in(topic, user)?
-            || !self.uses_relays()?
-            || self.gate.has_row("SELECT 1 FROM restored_removals WHERE user = ?", [user.0])?
-        {
-            return Ok(false);
-        }
-        self.memory.restart_redial(topic);
-        self.memory.groups_redialed_for_calls.remove(&topic);
-        if !self.awaits_relays(topic)? {
-            return Ok(false);
-        }
-        // The events are discarded. They show that the removal is permitted now.
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        if group.remove_unsynced(signer.as_local(), user, &mut self.memory.environment.rng).is_err()
-        {
-            return Ok(false);
-        }
-        self.cancel_queued_grants(topic, user, false)?;
-        self.gate.execute("REPLACE INTO queued_removals VALUES (?, ?, 0, 0)", (topic.0, user.0))?;
-        self.memory.groups_with_work.insert(topic);
-        Ok(true)
-    }
-
     /// Removes another user from one group. If only a queued addition has `user`, another admin or a
     /// sibling may have added it too.
     pub(super) fn request_removal(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
@@ -203,11 +86,6 @@ impl Transaction<'_> {
             self.gate.execute(delete, [user.0])?;
             self.queue_removal(topic, user)?;
         }
-        self.announce_removal_to_siblings(topic, user)
-    }
-
-    /// Ends the siblings' additions of `user`, for a removal that has sealed no event.
-    fn announce_removal_to_siblings(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         let log = self.get_signer()?.contact.log.clone();
         self.send_to_siblings(&NoticeItem::RemovedUser { log, group: Some(topic), user })
     }

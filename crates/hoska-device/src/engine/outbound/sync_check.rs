@@ -1,7 +1,7 @@
 //! Keeps a call that cannot queue its events from sealing them ahead of reachable relays.
 //!
 //! Drafts, grants, links and renames are queued until [`Transaction::is_ready_to_seal`]. A closure,
-//! a leave, a demotion, a device update and an export also seal without relays, so they are refused while a round
+//! a leave, a device update and an export also seal without relays, so they are refused while a round
 //! is possible, and [`crate::Device`] repeats them after it.
 
 use hoska_wire::Topic;

@@ -12,7 +12,6 @@ use crate::engine::store::records::parse_envelope;
 use crate::engine::store::reserve::Priority;
 use crate::engine::transaction::Transaction;
 use crate::model::{ImportCounts, Sequence};
-use crate::replica::PeerReplica;
 
 const MAX_PAGE_COUNT: usize = 1024;
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -39,7 +38,14 @@ impl Engine {
     /// have work now, because each later draft could start another wait.
     pub(crate) fn request_export(&mut self) -> Result<(), Error> {
         self.transact(|transaction| transaction.load_group_work())?;
-        self.restart_all_redials();
+        self.restart_redials();
+        // Pending attempts may precede the uplink's return too. Those for a LAN peer continue, because
+        // exports could otherwise keep its drafts queued.
+        for topic in self.memory.groups_with_work.clone() {
+            if !self.memory.peer_synced_topics.contains_key(&topic) {
+                self.memory.restart_redial(topic);
+            }
+        }
         self.memory.groups_awaited_by_export.extend(&self.memory.groups_with_work);
         Ok(())
     }
