@@ -41,10 +41,6 @@ def check_reserve(environment: Environment, is_control: bool) -> str | None:
                         file.write(bytes(4096))
                 if is_restarted:
                     device.start(command_prefix=prefix)
-                else:
-                    # The first refused write reveals the quota.
-                    with suppress(HttpError):
-                        device.send_message(group_id, "ordinary")
                 device.wait_until_saved(device.send_message(group_id, "Help", urgent=True), 30)
         except HttpError as error:
             return f"expected: the urgent message is saved; got: status {error.status}"

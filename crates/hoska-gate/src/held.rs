@@ -210,6 +210,19 @@ impl Batch<'_> {
         self.has_row(query, [id.0])
     }
 
+    /// Lists up to `max_count` held events that wait for the event `id`, each with the head of its payload.
+    pub fn list_waiters(
+        &self,
+        id: EventId,
+        max_count: usize,
+    ) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
+        let query = "SELECT gate_waiters.id, substr(payload, 1, ?)
+                     FROM gate_conditions JOIN gate_waiters ON condition = number
+                     WHERE gate_conditions.id = ? AND facet = 0 AND is_expired = 0 LIMIT ?";
+        let parameters = (crate::PAYLOAD_HEAD_LENGTH, id.0, max_count);
+        self.query_all(query, parameters, |row| Ok((EventId(row.get(0)?), row.get(1)?)))
+    }
+
     /// Returns whether `id` is held or expired, and not pinned.
     pub fn is_unpinned_waiter(&self, id: EventId) -> Result<bool, Error> {
         self.has_row("SELECT 1 FROM gate_held WHERE id = ? AND NOT is_pinned", [id.0])

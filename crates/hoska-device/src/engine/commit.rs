@@ -48,6 +48,18 @@ impl Engine {
         })
     }
 
+    /// Like [`Self::transact`], but repeats `operation` once on a full disk. Only a refused write
+    /// reveals a quota, and only later transactions can then use the reserve.
+    pub(super) fn transact_with_retry<T>(
+        &mut self,
+        operation: impl Fn(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        match self.transact(&operation) {
+            Err(Error::StorageFull) => self.transact(&operation),
+            result => result,
+        }
+    }
+
     /// Admits envelopes from a relay.
     pub(super) fn commit_arrivals(
         &mut self,

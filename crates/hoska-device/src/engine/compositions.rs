@@ -115,7 +115,9 @@ impl Engine {
         group_id: GroupId,
         request: CompositionSend,
     ) -> Result<Vec<OperationId>, Error> {
-        self.transact(|transaction| transaction.send_composition(group_id, request))
+        self.transact_with_retry(|transaction| {
+            transaction.send_composition(group_id, request.clone())
+        })
     }
 
     /// Cancels a queued or failed send and appends its content to a composition, atomically.

@@ -3,10 +3,11 @@
 use hoska_group::{Contact, Content, UserId};
 use hoska_wire::{EventId, Topic};
 
+use super::outbound::derive_file_id;
 use super::transaction::Transaction;
 use super::{Admission, Engine};
 use crate::Error;
-use crate::model::{GroupId, NewGroup, OperationId, Role};
+use crate::model::{GroupId, NewFile, NewGroup, NewMessage, OperationId, Role};
 
 /// The estimated cost of loading a group. It selects the cheaper of two equivalent searches.
 const KEY_LOOKUPS_PER_GROUP_LOAD: usize = 100;
@@ -80,13 +81,13 @@ impl Transaction<'_> {
 
     /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
     /// The group that clients select for a conversation changes when a second one arrives. A successor
-    /// has its own keys, unless the send repeats the same `plain_text`.
+    /// has its own keys, unless the send repeats the content of `send`.
     pub fn find_group_of_repeated_send(
         &mut self,
         topic: Topic,
         candidates: &[Topic],
         idempotency_key: Option<&str>,
-        plain_text: Option<&str>,
+        send: Option<(&NewMessage, Option<&NewFile>)>,
     ) -> Result<Option<Topic>, Error> {
         let Some(key) = idempotency_key else { return Ok(None) };
         for &other in candidates {
@@ -95,8 +96,7 @@ impl Transaction<'_> {
                 && self.is_same_conversation(other, topic)?
                 && (self.get_joined_group(other)?.info().predecessor
                     == self.get_joined_group(topic)?.info().predecessor
-                    || plain_text.is_some()
-                        && self.find_plain_text(other, id)?.as_deref() == plain_text)
+                    || send.map_or(Ok(false), |send| self.has_content(other, id, send))?)
             {
                 return Ok(Some(other));
             }
@@ -104,21 +104,33 @@ impl Transaction<'_> {
         Ok(None)
     }
 
-    /// Returns the text of the operation `id` if that has neither a file nor a location.
-    fn find_plain_text(&mut self, topic: Topic, id: OperationId) -> Result<Option<String>, Error> {
-        let query = "SELECT event_id FROM operations WHERE id = ? AND draft IS NULL";
-        let content = match self.gate.query_optional(query, [id.0], |row| row.get(0))? {
-            None => Some(self.get_draft(id)?.1.to_content(Vec::new())),
-            Some(None) => None,
-            Some(Some(event_id)) => {
-                self.find_message(topic, EventId(event_id))?.map(|it| it.body.content)
+    /// Returns whether the keyed operation `id` has the text and location of `message`, and `file`.
+    fn has_content(
+        &mut self,
+        topic: Topic,
+        id: OperationId,
+        (message, file): (&NewMessage, Option<&NewFile>),
+    ) -> Result<bool, Error> {
+        let query =
+            "SELECT event_id, draft IS NOT NULL FROM operations WHERE id = ? AND message_id IS ?";
+        let parameters = (id.0, file.map(|file| derive_file_id(id, file).0));
+        let content = match self.gate.query_optional(query, parameters, |row| row.try_into())? {
+            Some((_, true)) => Some(self.get_draft(id)?.1.to_content(Vec::new())),
+            Some((Some(id), false)) => {
+                self.find_message(topic, EventId(id))?.map(|it| it.body.content)
             }
+            _ => None,
         };
-        Ok(if let Some(Content::Text(text)) = content { Some(text) } else { None })
+        let chunks = match &content {
+            Some(Content::Attachment(manifest)) => manifest.chunks.clone(),
+            _ => Vec::new(),
+        };
+        let message = NewMessage { parent: None, ..message.clone() };
+        Ok(content == Some(self.build_draft(topic, message, file.cloned())?.to_content(chunks)))
     }
 
     /// Both users can create one before either invitation arrives. Both then choose the lowest ID
-    /// among the groups without a successor.
+    /// among the groups without a successor, and prefer one with a predecessor.
     fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
         if peer == self.get_user_id()? {
             return Ok(None);
@@ -130,10 +142,11 @@ impl Transaction<'_> {
             if group.get_current_view().find_member(peer).is_some()
                 && !self.has_queued_leave(topic)?
             {
-                topics.push(topic);
+                topics.push((group.info().predecessor.is_none(), topic));
                 predecessors.extend(group.info().predecessor);
             }
         }
-        Ok(topics.into_iter().find(|topic| !predecessors.contains(topic)))
+        topics.retain(|(_, topic)| !predecessors.contains(topic));
+        Ok(topics.into_iter().min().map(|(_, topic)| topic))
     }
 }

@@ -129,4 +129,16 @@ fn thread_of_an_urgent_reply_leaves_half_of_the_reserve_for_urgent_messages() {
         bob.import(vec![withhold(alice.export(), id).1]).unwrap();
         bob.get_message(group, id).unwrap();
     }
+    let mut ids = Vec::new();
+    for urgent in [false, false, true] {
+        let parent = ids.last().copied();
+        ids.push(alice.send(group, NewMessage { urgent, parent, ..message.clone() }));
+    }
+    for &id in ids.iter().rev() {
+        bob.import(vec![withhold(alice.export(), id).1]).unwrap();
+    }
+    while bob.has_pending_work() {
+        bob.run_pending_work().unwrap();
+    }
+    bob.get_message(group, ids[2]).unwrap();
 }

@@ -46,13 +46,16 @@ pub fn find_group(client: &Client, query: &str) -> Result<GroupId, Error> {
         groups.push((group, details));
     }
     // Like the device, it chooses the lowest ID among the direct groups of one pair without a queued
-    // leave or a successor.
+    // leave or a successor, and prefers one with a predecessor.
     let open_groups = groups.iter().flat_map(|(_, details)| details).filter(|it| !is_leaving(it));
     let replaced = BTreeSet::from_iter(open_groups.map(|it| (it.peer_user_id, it.predecessor)));
     groups.sort_by_key(|(group, details)| {
         let is_replaced =
             |it: &GroupDetails| replaced.contains(&(it.peer_user_id, Some(group.group_id)));
-        (details.as_ref().map(|it| (is_leaving(it), is_replaced(it))), group.group_id)
+        (
+            details.as_ref().map(|it| (is_leaving(it), is_replaced(it), it.predecessor.is_none())),
+            group.group_id,
+        )
     });
     let (mut direct_groups, mut users, mut matches) = (BTreeMap::new(), Vec::new(), Vec::new());
     let (mut concurrent_groups, mut candidates) = (BTreeMap::new(), Vec::new());

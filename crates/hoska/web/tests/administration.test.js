@@ -224,3 +224,61 @@ testEachScreen("a former admin discards its failed rename", async (fixture) => {
   await failure.waitFor({ state: "hidden" });
   assert.equal((await bao.call("GET", `groups/${groupId}`)).queued_rename, null);
 });
+
+testEachScreen(
+  "Review offers Readmit in the second group of a direct conversation",
+  async (fixture) => {
+    const [amina, bao] = await fixture.startOfflineDevices(["Amina", "Bao"]);
+    const groupIds = [
+      await amina.createGroup("Direct", [bao], true),
+      await bao.createGroup("Direct", [amina], true),
+    ].sort();
+    await amina.importFrom(bao);
+    const { user_id, device_id } = await bao.getIdentity();
+    const origin = {
+      added_by_user_id: user_id,
+      added_by_name: "Bao",
+      added_by_device_id: device_id,
+    };
+    const page = await fixture.openPage(amina);
+    // No call drops a user from a direct group, so the page's responses are modified.
+    await page.addInitScript(
+      ({ groupId, droppedUser }) => {
+        const parseText = JSON.parse;
+        JSON.parse = (text) =>
+          parseText(text, (_, value) =>
+            value?.group_id === groupId && "dropped_count" in value
+              ? { ...value, dropped_count: 1, dropped_users: [droppedUser] }
+              : value,
+          );
+        Response.prototype.json = async function () {
+          return JSON.parse(await this.text());
+        };
+      },
+      { groupId: groupIds[1], droppedUser: { user_id, name: "Bao", role: "member", ...origin } },
+    );
+    await page.reload();
+    await clickButton(page, "Review");
+    await page
+      .getByRole("list", { name: "Dropped" })
+      .getByRole("button", { name: "Readmit" })
+      .waitFor();
+  },
+);
+
+testEachScreen("a reloaded form keeps Readmit and the admin role", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.removeMember(groupId, bao);
+  const page = await openConversationPage(fixture, amina);
+  const openForm = async () => {
+    await clickButton(page, "Members");
+    await clickButton(page, "Add members");
+  };
+  await openForm();
+  await page.getByLabel("Paste contacts").fill(`${(await bao.getIdentity()).contact}`);
+  const checkboxes = ["Readmit", "Make them admins"].map((label) => page.getByLabel(label));
+  for (const checkbox of checkboxes) await checkbox.check();
+  await page.reload();
+  await openForm();
+  for (const checkbox of checkboxes) assert(await checkbox.isChecked());
+});

@@ -204,7 +204,11 @@ test("a dropped peer has not left its direct conversation", () => {
 test("a direct conversation sends to its successor unless the user is leaving that", () => {
   const members = [{ user_id: "own" }, { user_id: "peer" }];
   const first = /** @type {Group} */ ({ group_id: "a", direct: true, is_member: true, members });
-  const groups = [first, { ...first, group_id: "b", predecessor: "a" }];
+  const groups = [
+    first,
+    { ...first, group_id: "aa" },
+    { ...first, group_id: "b", predecessor: "a" },
+  ];
   assert.equal(buildConversations(groups, "own")[0].id, "b");
   assert.equal(buildConversations(groups, "own", new Set(["b"]))[0].id, "a");
 });

@@ -10,6 +10,8 @@ use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 use rusqlite::Connection;
+use rustix::fs::SeekFrom;
+use rustix::io::Errno;
 
 use crate::engine::Engine;
 use crate::engine::commit::Migration;
@@ -241,11 +243,21 @@ impl Engine {
 
 /// Returns whether the inode of each database file in `directory` has changed since any was modified.
 /// Overwriting them with a tool that preserves times has that effect, and so have `chmod` and `chown`.
+/// Only those leave the reserve allocated and unwritten.
 pub(in crate::engine) fn has_earlier_modification_times(directory: &Path) -> bool {
     let paths = [database::FILE_NAME, database::WAL_FILE_NAME].map(|name| directory.join(name));
     let files = Vec::from_iter(paths.iter().flat_map(fs::metadata));
     let changed_seconds = files.iter().map(MetadataExt::ctime).min();
     changed_seconds > files.iter().map(MetadataExt::mtime).max()
+        && !is_preallocated(&directory.join("reserve")).unwrap_or(false)
+}
+
+/// A copy of a preallocated file has either holes or written zeros.
+fn is_preallocated(path: &Path) -> io::Result<bool> {
+    let file = fs::File::open(path)?;
+    let metadata = file.metadata()?;
+    Ok((1..=metadata.blocks() * 512).contains(&metadata.len())
+        && rustix::fs::seek(&file, SeekFrom::Data(0)) == Err(Errno::NXIO))
 }
 
 fn convert_to_seconds(unix_ns: i64) -> u64 {

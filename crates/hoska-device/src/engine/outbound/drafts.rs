@@ -94,6 +94,11 @@ pub fn check_file(file: &NewFile) -> Result<(), Error> {
     check_length("media_type", file.media_type.len(), MAX_NAME_LENGTH)
 }
 
+/// Returns the operation ID in the message of the keyed operation `id` with `file`.
+pub fn derive_file_id(id: OperationId, file: &NewFile) -> OperationId {
+    hash_operation_id(FILE_ID_CONTEXT, &[&id.0[..], &file.bytes].concat())
+}
+
 fn hash_operation_id(context: &str, input: &[u8]) -> OperationId {
     let hash = blake3::derive_key(context, input);
     OperationId(std::array::from_fn(|index| hash[index]))
@@ -109,7 +114,10 @@ impl Engine {
     ) -> Result<Vec<OperationId>, Error> {
         check_length("messages", messages.len(), MAX_PAGE_LENGTH)?;
         self.tune_store(messages.len())?;
-        let sends = messages.into_iter().map(|message| (message, None)).collect();
+        let sends = Vec::from_iter(messages.into_iter().map(|message| (message, None)));
+        if sends.iter().all(|(message, _)| message.urgent) {
+            return self.transact_with_retry(|it| it.send(group_id, sends.clone(), false));
+        }
         self.transact(|transaction| transaction.send(group_id, sends, false))
     }
 
@@ -168,9 +176,9 @@ impl Transaction<'_> {
         let mut operation_ids = Vec::new();
         for (index, (message, file)) in (0..).zip(sends) {
             let key = message.idempotency_key.as_deref();
-            let text = (file.is_none() && message.location.is_none()).then_some(&*message.text);
+            let send = Some((&message, file.as_ref()));
             let key_topic =
-                self.find_group_of_repeated_send(topic, &candidates, key, text)?.unwrap_or(topic);
+                self.find_group_of_repeated_send(topic, &candidates, key, send)?.unwrap_or(topic);
             let keyed_id = key.map(|key| self.derive_operation_id(key_topic, key)).transpose()?;
             let id =
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));
@@ -185,9 +193,8 @@ impl Transaction<'_> {
             let draft = self.build_draft(topic, message, file)?;
             let stored_draft = (!can_seal).then(|| codec::encode(&draft));
             // Recipients cannot compare the files of two messages, and a key can be used again.
-            let file_id = keyed_id.zip(draft.file.as_ref()).map(|(id, file)| {
-                hash_operation_id(FILE_ID_CONTEXT, &[&id.0[..], &file.bytes].concat())
-            });
+            let file_id =
+                keyed_id.zip(draft.file.as_ref()).map(|(id, file)| derive_file_id(id, file));
             let position = self.gate.insert(
                 formatcp!(
                     "INSERT INTO operations (id, topic, state, draft, message_id)
@@ -230,7 +237,7 @@ impl Transaction<'_> {
         Ok(hash_operation_id(KEYED_ID_CONTEXT, &input))
     }
 
-    fn build_draft(
+    pub fn build_draft(
         &self,
         topic: Topic,
         message: NewMessage,

@@ -27,5 +27,5 @@ mod unsynced_leaves;
 mod uploads;
 
 pub use admission::Admission;
-pub use drafts::{Draft, check_file, check_message};
+pub use drafts::{Draft, check_file, check_message, derive_file_id};
 pub use key_requests::BROADCAST_ATTEMPT_COUNT;

@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_gate::State;
+use hoska_wire::envelope::Preamble;
 use hoska_wire::{Class, Envelope, EventId};
 
 use crate::engine::Engine;
 use crate::engine::store::database;
 use crate::engine::store::reserve::{Priority, RESERVE_SIZE};
+use crate::engine::transaction::Transaction;
 use crate::{Error, ErrorCategory};
 
-/// Returns how much of the reserve a commit of the essential events `envelopes` may use.
-fn select_priority<'a>(mut envelopes: impl Iterator<Item = &'a Envelope>) -> Priority {
-    match envelopes.any(|envelope| envelope.header().class > Class::Urgent) {
-        true => Priority::Dependency,
-        false => Priority::Essential,
-    }
-}
+/// The ancestors up to this distance from an urgent reply may use as much of the reserve as the reply.
+const MAX_PRIORITY_DISTANCE: usize = 8;
+/// Bounds the search for an urgent reply at each distance.
+const MAX_SEARCHED_WAITER_COUNT: usize = 64;
 
 impl Engine {
     /// Refuses ordinary events and sends, as on a full disk, when the store would grow beyond
@@ -47,8 +46,11 @@ impl Engine {
         };
         let (mut essential, is_rest_stored) = self.select_essential(&envelopes)?;
         if is_rest_stored {
-            let selected = envelopes.iter().filter(|envelope| essential.contains(&envelope.id()));
-            match commit(self, envelopes.clone(), select_priority(selected)) {
+            let priority = match self.select_prioritized(&envelopes, &essential)? == essential {
+                true => Priority::Essential,
+                false => Priority::Dependency,
+            };
+            match commit(self, envelopes.clone(), priority) {
                 Err(error) if has_ordinary && error.category() == ErrorCategory::StorageFull => {}
                 result => return result,
             }
@@ -60,22 +62,42 @@ impl Engine {
         // An invitation makes further events essential, and nothing supplies those of a file again.
         while !essential.is_empty() {
             // A thread may exceed the reserve, and must not take control and urgent events with it.
-            let mut selected =
-                envelopes.iter().filter(|envelope| essential.contains(&envelope.id()));
-            let has_urgent = selected.any(|envelope| envelope.header().class <= Class::Urgent);
-            let selected = envelopes.extract_if(.., |envelope| {
-                essential.contains(&envelope.id())
-                    && (!has_urgent || envelope.header().class <= Class::Urgent)
-            });
-            let selected = Vec::from_iter(selected);
-            let priority = select_priority(selected.iter());
-            commit(self, selected, priority)?;
+            let urgent = envelopes.iter().filter(|it| it.header().class <= Class::Urgent);
+            let mut ids = &BTreeSet::from_iter(urgent.map(Envelope::id)) & &essential;
+            if ids.is_empty() {
+                ids = self.select_prioritized(&envelopes, &essential)?;
+            }
+            let (ids, priority) = match ids.is_empty() {
+                true => (&essential, Priority::Dependency),
+                false => (&ids, Priority::Essential),
+            };
+            let selected = envelopes.extract_if(.., |envelope| ids.contains(&envelope.id()));
+            commit(self, selected.collect(), priority)?;
             // A reply that waits for its key does not wait for its parent yet.
             essential =
                 envelopes.iter().map(Envelope::id).filter(|id| essential.contains(id)).collect();
             essential.extend(self.select_essential(&envelopes)?.0);
         }
         Err(error)
+    }
+
+    /// Returns those of `essential` that are control or urgent events, or near ancestors of held ones.
+    fn select_prioritized(
+        &mut self,
+        envelopes: &[Envelope],
+        essential: &BTreeSet<EventId>,
+    ) -> Result<BTreeSet<EventId>, Error> {
+        self.transact(|transaction| {
+            let mut ids = BTreeSet::new();
+            for envelope in envelopes.iter().filter(|it| essential.contains(&it.id())) {
+                if envelope.header().class <= Class::Urgent
+                    || transaction.has_urgent_descendant(envelope.id())?
+                {
+                    ids.insert(envelope.id());
+                }
+            }
+            Ok(ids)
+        })
     }
 
     /// Returns the events that may use the reserve, and whether all others are duplicates. An urgent
@@ -113,5 +135,25 @@ impl Engine {
             }
             Ok((essential, true))
         })
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns whether a held urgent event within [`MAX_PRIORITY_DISTANCE`] waits for `id`.
+    fn has_urgent_descendant(&self, id: EventId) -> Result<bool, Error> {
+        let mut ids = vec![id];
+        for _ in 0..MAX_PRIORITY_DISTANCE {
+            for id in std::mem::take(&mut ids) {
+                for (id, head) in
+                    self.gate.list_waiters(id, MAX_SEARCHED_WAITER_COUNT - ids.len())?
+                {
+                    if Preamble::parse(id, &head).is_ok_and(|it| it.class <= Class::Urgent) {
+                        return Ok(true);
+                    }
+                    ids.push(id);
+                }
+            }
+        }
+        Ok(false)
     }
 }

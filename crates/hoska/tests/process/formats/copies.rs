@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use hoska_device::model::OperationState;
 use hoska_relay::files::read_json;
+use rustix::fs::{FallocateFlags, SeekFrom};
 
 use super::check::{Expected, postdate_draft, start_device};
 use super::get_fixture_root;
@@ -63,12 +65,45 @@ fn copy_with_a_later_draft_fails_its_queued_change() {
     assert_eq!(upgrade_store(-1, postdate_draft), expected);
 }
 
+fn reports_unwritten_blocks() -> bool {
+    let file = tempfile::tempfile().unwrap();
+    rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 1 << 20).unwrap();
+    rustix::fs::seek(&file, SeekFrom::Data(0)) == Err(rustix::io::Errno::NXIO)
+}
+
+/// Leaves the times that both `cp -a` and `chmod` do.
+fn backdate_store(directory: &Path) {
+    File::open(directory.join("device.db")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+}
+
 #[test]
 fn store_that_was_overwritten_with_preserved_times_seals_nothing_by_itself() {
-    let outcome = upgrade_store(0, |directory| {
-        File::open(directory.join("device.db")).unwrap().set_modified(UNIX_EPOCH).unwrap();
-    });
-    assert_eq!(outcome, Outcome { keeps_draft: false, keeps_change: false, accepts_reset: true });
+    let commands =
+        ["fallocate -l 1M reserve", "truncate -s 1M reserve", "head -c 1M /dev/zero >reserve"];
+    for (command, is_original) in
+        commands.into_iter().zip([reports_unwritten_blocks(), false, false])
+    {
+        let outcome = upgrade_store(0, |directory| {
+            let status = Command::new("sh").args(["-c", command]).current_dir(directory).status();
+            assert!(status.unwrap().success());
+            backdate_store(directory);
+        });
+        let expected =
+            Outcome { keeps_draft: is_original, keeps_change: is_original, accepts_reset: true };
+        assert_eq!(outcome, expected, "{command}");
+    }
+}
+
+#[test]
+#[should_panic = "the original's draft fails"]
+fn original_without_a_reserve_keeps_its_draft_after_chmod() {
+    assert!(upgrade_store(0, backdate_store).keeps_draft, "the original's draft fails");
+}
+
+#[test]
+#[should_panic = "the original's change fails"]
+fn original_that_was_linked_by_a_slow_clock_keeps_its_queued_change() {
+    assert!(upgrade_store(-120, postdate_draft).keeps_change, "the original's change fails");
 }
 
 /// A release with store version 3 queued a file of two chunks, and exported it after the store was copied.

@@ -21,7 +21,7 @@ import { createScanButton } from "./scanner.js";
 /** @typedef {Pick<ContactList, "people" | "skipped_rows"> & {error: string}} ParseResult */
 /** @typedef {ParseResult & {name: string, isReplacement: boolean}} Roster */
 /** @typedef {Person & {key: string}} PersonRow */
-/** @typedef {{rosters: Roster[], tickedIds: string[]}} Selection */
+/** @typedef {{rosters: Roster[], tickedIds: string[], readmittedIds: string[]}} Selection */
 
 const CONTACT_PREFIX = "hoska-contact-";
 /** In the order of the preview, which starts with what needs a decision. */
@@ -103,14 +103,15 @@ export class ContactPicker {
   }
 
   /**
-   * Keeps the rosters and ticked users across a reload. A readmission must be confirmed again.
+   * Keeps the rosters, ticked users and readmissions across a reload.
    * @param {HTMLDialogElement} dialog
    */
   persistSelection(dialog) {
     /** @type {ReturnType<typeof openStoredValue<Selection>>} */
     const { storedValue, storeValue } = openStoredValue(dialog, `selection ${this.#groupId ?? ""}`);
     this.#storeSelection = storeValue;
-    const { rosters = [], tickedIds = [] } = storedValue ?? {};
+    const { rosters = [], tickedIds = [], readmittedIds = [] } = storedValue ?? {};
+    this.#readmittedIds = new Set(readmittedIds);
     if (rosters.length + tickedIds.length === 0) return;
     this.#rosters = rosters;
     for (const { user, checkbox } of this.#choices) {
@@ -225,7 +226,11 @@ export class ContactPicker {
   #render() {
     const ticked = this.#choices.filter(({ checkbox }) => checkbox.checked);
     const tickedIds = ticked.map(({ user }) => user.user_id);
-    this.#storeSelection({ rosters: this.#rosters, tickedIds });
+    this.#storeSelection({
+      rosters: this.#rosters,
+      tickedIds,
+      readmittedIds: [...this.#readmittedIds],
+    });
     setChildren(this.#pasteError, this.#pasted.error && createText("", this.#pasted.error));
     setChildren(this.#rosterList, ...this.#rosters.map((roster) => this.#renderRoster(roster)));
     const order = Object.keys(STATUS_LABELS);

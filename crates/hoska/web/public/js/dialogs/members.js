@@ -23,6 +23,7 @@ import {
   openDialog,
   openFormDialog,
   runLocked,
+  openStoredValue,
 } from "./dialog.js";
 import { openDirectConversation } from "./new-conversation.js";
 import { PendingMembers } from "./pending-members.js";
@@ -135,6 +136,9 @@ function openAdditionDialog(store, groupId) {
     createCheckboxRow("Make them admins", "Admins add and remove members.", adminCheckbox),
   );
   picker.persistSelection(dialog);
+  const { storedValue, storeValue } = openStoredValue(dialog, `admin ${groupId}`);
+  adminCheckbox.checked = storedValue === true;
+  adminCheckbox.onchange = () => storeValue(adminCheckbox.checked);
 }
 
 /**

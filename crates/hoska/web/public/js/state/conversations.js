@@ -93,14 +93,13 @@ function compareSendPriority(first, second, leavingIds) {
 }
 
 /**
- * Moves each group behind the others if one of them replaces it and accepts messages.
+ * Moves the successors that accept messages to the front, unless another one replaces them.
  * @param {Group[]} groups
  * @param {Set<string>} leavingIds
  */
 function prioritizeSuccessors(groups, leavingIds) {
   const openGroups = groups.filter((group) => group.is_member && !leavingIds.has(group.group_id));
   const replacedIds = new Set(openGroups.map((group) => group.predecessor));
-  return groups.toSorted(
-    (a, b) => Number(replacedIds.has(a.group_id)) - Number(replacedIds.has(b.group_id)),
-  );
+  const successors = openGroups.filter((it) => it.predecessor && !replacedIds.has(it.group_id));
+  return [...new Set([...successors, ...groups])];
 }
