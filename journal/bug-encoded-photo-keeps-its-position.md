@@ -1,6 +1,6 @@
 # An encoded photo keeps its position
 
-Row K18, rank 1. Status: fixed for seven of the eight files.
+Row K18, rank 1. Status: fixed for the eight files.
 
 An independent tester (a model) of the clients sent photos and a video in emails, JSON, a vCard, flat ODT, RTF, TAR and KMZ. All arrived with their position.
 
@@ -9,12 +9,15 @@ An independent tester (a model) of the clients sent photos and a video in emails
 **Fix.** The Base64 digits of a whole file are decoded at each alignment, and so are its hexadecimal digits. The results are searched like the file itself, so no container
 is parsed. The GPS directory entry is a signature, and each entry of a TAR file is tested like a whole file.
 
-**Left.** A data URL in a compressed KML entry. Finding it needs a ZIP reader and a decompressor, and refusing every KMZ file would refuse ordinary maps.
-The expected failure `repro/clients/compressed_text_keeps_a_photo_position` shows it.
+**A data URL in a compressed KML entry** was still sent, and refusing every KMZ file would refuse ordinary maps. Each ZIP entry is now decompressed and searched in windows of 1 MiB, also inside an
+email or a TAR file. Entries are found by their local headers, so a ZIP file needs no known start. An entry that is encrypted, damaged or not Deflate is refused, and so are over 256 MiB in total.
 
-**Cost.** Six decoding passes over each attachment that is no photo or video.
+**Left.** Compressed or encrypted streams of a PDF, and a ZIP file that is encoded in an entry of another, which is judged by its names. A scan's streams can exceed that limit, so the same rule would refuse ordinary PDF files; that was not tried.
+The expected failure is `photo_in_a_compressed_stream_of_a_pdf_is_refused`.
 
-**Tests.** `encoded_or_archived_media_is_refused`; `repro/clients/encoded_photo_keeps_its_position`.
+**Cost.** Six decoding passes over each attachment that is no photo or video, and over its decompressed entries, on the device's writer thread. The dependency `flate2`.
+
+**Tests.** `encoded_or_archived_media_is_refused`, `media_in_a_compressed_text_entry_is_refused`; `repro/clients/encoded_photo_keeps_its_position`.
 
 **Regression.** An independent tester (a model) found that a CSV file with the row `25880,4000,1000000` was refused: in hexadecimal, the GPS directory entry has only decimal digits.
 There it now counts only if the digits also have a TIFF header. Ending the digits at each separator was rejected, since it would miss a photo with separated bytes.

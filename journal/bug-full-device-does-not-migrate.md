@@ -14,3 +14,4 @@ Such a store cannot delete until then. An atomic deletion must write its journal
 risk the only copy of unsaved messages at a power loss.
 
 Test: the script `operator/full_device_cannot_open_after_upgrade`, which needs a small file system and an earlier release.
+The expected failure is `operator/full_store_without_a_reserve_sends_nothing`.

@@ -1,6 +1,6 @@
 # A full device refused the parent of an imported urgent reply
 
-Rank 2. Status: fixed within one batch of an import.
+Rank 2. Status: fixed within 32 MiB of messages.
 
 Found by an independent tester (a model) of recorded histories. The reply stayed held until the file was imported again.
 
@@ -12,6 +12,11 @@ That first put the whole thread into the commit of the control and urgent events
 (`history/long_thread_blocks_urgent_imports_on_a_full_device`). Those events are now committed before any ancestor.
 That in turn dropped the parent of a reply that waits for its key, as a reviewer (a model) saw, so the selection now carries over (`full_store_keeps_the_parent_of_an_urgent_reply_whose_key_comes_later`).
 
-**Left.** An import is a stream, so a parent in an earlier batch is gone. Keeping refused batches would need the disk space that is missing, or unbounded memory. The import fails visibly.
+**A parent in an earlier batch** was gone, because an import is a stream. The importer now keeps the latest 32 MiB of refused messages in memory, and offers them again at the end, latest first.
+An earlier parent would need the disk space that is missing, or unbounded memory; the import fails visibly. Tests: `imports::*` in the runtime tests, one of them an expected failure.
+
+**A thread of over 3 MB** filled the reserve with held ancestors, so later urgent messages were refused (`history/long_thread_exhausts_the_reserve_of_a_full_device`, by another such tester).
+Ancestors now stop at half of the reserve. That alone hid an urgent reply once urgent messages had used that half (`history/half_used_reserve_hides_an_urgent_reply`), so the eight nearest ancestors
+count like their reply. A reply to a longer thread then waits for space. Test: `thread_of_an_urgent_reply_leaves_half_of_the_reserve_for_urgent_messages`.
 
 **Test.** `repro/history/full_device_does_not_show_an_imported_urgent_reply`.

@@ -12,7 +12,8 @@ the peer are compared by the peer's clock. `edit` keeps the parent between direc
 
 **Rejected and left.** My first rule let arrival order override the clock for all messages. An existing test showed that
 an import then orders by group. Messages of the user's other devices are still compared with the peer's by clocks; a
-common order needs a causal link between the groups.
+common order needs a causal link between the groups. Listing the unselected group first needs no clock, but would hide
+each later reply to it above the whole history; that was not built.
 
 **Tests.** "a fast clock does not put a question after the answers that arrived later", "two groups of one pair share a
 composition, and Edit keeps a parent"; `repro/web/direct_conversation_is_ordered_by_clocks` and `edit_drops_parent_*`.

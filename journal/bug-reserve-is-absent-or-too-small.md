@@ -15,5 +15,5 @@ N39 was found by an independent tester (a model) of the device; K40 was known.
 
 **Cost.** More commits when less than about 60 MiB is free, and one more row update per queued draft.
 
-**Open, without a script.** The write that reveals a quota fails, because probing before every commit would keep gigabytes of freed blocks waiting for the journal of ext4. A compressing file system allocates nothing for zeros. Another program can take what a commit has
-just released: no system call hands blocks from one file to another.
+**Open.** An urgent text or location, or a composition, is sent again if it reveals a quota. Any other such write fails once, because probing before every commit would keep gigabytes of freed blocks waiting for the journal of ext4. A compressing file system allocates nothing for zeros. Another program can take what a commit has
+just released: no system call hands blocks from one file to another. That is the expected failure `operator/another_program_takes_the_reserve`.

@@ -38,9 +38,11 @@ a download tries the manifests of up to eight hidden copies too.
 ## Cost
 
 One more hash of each sent file. An adopted file is uploaded again in full. A file that an earlier release has sealed cannot be
-reproduced, so it is not adopted. At first it was then sealed again, and a later member read it: a regression that an independent
-tester (a model) found with `operator/upgraded_restore_sends_a_file_again_to_a_joiner`. That draft now
-[fails and keeps its file](bug-restore-sends-a-cancelled-draft.md).
+reproduced. At first it was then sealed again, and a later member read it: a regression that an independent
+tester (a model) found with `operator/upgraded_restore_sends_a_file_again_to_a_joiner`. Next it
+[failed and kept its file](bug-restore-sends-a-cancelled-draft.md), with the advice to repeat it, as another one showed with `operator/upgraded_restore_fails_a_delivered_file`.
+Now the device downloads the chunks, compares them with the draft, and adopts them if they are equal. Until then the draft is failed with that explanation.
+Test: `formats::copies::restored_file_is_completed_by_the_chunks_of_an_earlier_release`.
 
 ## Tests
 

@@ -54,6 +54,7 @@ imports only its own modules.
 - Advisories issued in the six weeks after 27 November 2026, and drafts without an ID.
 - Whether each advisory was read at its latest revision. Some were not: dashmap's listed no patched version and one of
   hyper's had a mistyped version, so those two were read again at a later revision.
+- `flate2` and its dependencies, which were added after the check.
 - Advisories that are only in GitHub's database.
 - Yanked versions, the Rust toolchain and standard library, and bundled C code (SQLite, AWS-LC) beyond the advisories of
   its `-sys` crate.

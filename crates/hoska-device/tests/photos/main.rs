@@ -360,3 +360,13 @@ fn corrupt_photo_neither_panics_nor_grows() {
         }
     }
 }
+
+/// An expected failure: K18 of the README's known issues.
+#[test]
+#[should_panic = "the position is sent"]
+fn photo_in_a_compressed_stream_of_a_pdf_is_refused() {
+    let (photo, mut file) = (read_fixture("photo.jpg"), b"%PDF-1.7\nstream\n".to_vec());
+    let mut encoder = flate2::read::ZlibEncoder::new(&photo[..], flate2::Compression::best());
+    encoder.read_to_end(&mut file).unwrap();
+    assert!(strip_metadata(&file).is_err(), "the position is sent");
+}
