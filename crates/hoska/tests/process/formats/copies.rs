@@ -106,6 +106,12 @@ fn original_that_was_linked_by_a_slow_clock_keeps_its_queued_change() {
     assert!(upgrade_store(-120, postdate_draft).keeps_change, "the original's change fails");
 }
 
+#[test]
+#[should_panic = "the original refuses a reset"]
+fn linked_original_with_a_slow_clock_accepts_a_reset() {
+    assert!(upgrade_store(3600, |_| {}).accepts_reset, "the original refuses a reset");
+}
+
 /// A release with store version 3 queued a file of two chunks, and exported it after the store was copied.
 #[test]
 fn restored_file_is_completed_by_the_chunks_of_an_earlier_release() {
