@@ -27,6 +27,7 @@ Rows: new, ranks 1 and 2. Status: partly fixed. The late sends are a regression 
 | Closing it only if its lag exceeds the queue delay | Up to 18 s |
 | Also closing a standby whose answer is overdue | All 12 first sends took about 8.3 s, where 11 of 12 had been in time. But 9 of 12 second sends were late and took up to 34 s, against 11 of 12 and 29 s. |
 | Closing all connections without a measured lag, if the edge is late within a minute of an earlier flood | 6 of 12 second sends were late and took up to 21 s, and all four runs failed. Not kept, because it also discards healthy connections. |
+| Renewing the last used group's round while the link has a queue delay, so that a send needs none | Some sends took 3 s instead of 6 s. But beside another program's upload, 6 of 27 were late and took up to 24 s, against 0 of 27. In the busy group, 7 of 18 were late either way. |
 
 **Regression.** The first fix also multiplied a delay that it had only presumed from a late frame. After an uplink had returned for 0.4 s, a message to a LAN peer took 51 s
 instead of 8.5 s (`lan_message_waits_after_a_brief_uplink_return`). It now takes 18 s. That remains, because the late frames are also those of a full buffer, and the leak is worse.

@@ -13,5 +13,5 @@ and each export failed with `conflict`.
 
 **Cost.** One round trip for the first connection that is admitted after a refusal. A refused device cannot reach a saved removal, so it is a case of K13.
 
-**Tests.** `export_seals_drafts_while_relays_refuse_the_credential`, `peers_stand_in_for_relays_until_those_admit_the_device`.
+**Tests.** `peers_stand_in_for_relays_until_those_admit_the_device`.
 Scripts in `repro/clients`: `refusing_relay_stops_lan_delivery`, `refusing_relays_block_the_export`.

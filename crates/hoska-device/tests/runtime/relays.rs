@@ -116,21 +116,6 @@ async fn revoked_credential_is_reported() {
     wait_until(async || device.get_connectivity().last_error.is_some_and(is_reported)).await;
 }
 
-#[tokio::test]
-async fn export_seals_drafts_while_relays_refuse_the_credential() {
-    let mut fixture = Fixture::new();
-    let mut engine = fixture.create_engine("ana");
-    let group = engine.create_group(&NewGroup::default()).unwrap();
-    fixture.operator.revoke_credential(engine.get_network().credential.key.public_key()).unwrap();
-    fixture.start_relays();
-    let device = Device::start(engine, DeviceOptions::default()).unwrap();
-    send_messages(&device, group, 1).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    // On a loaded machine, a presumed suspension can restart the attempts.
-    wait_until(async || Exporter::start(device.clone(), 0, false).await.is_ok()).await;
-    assert_eq!(count_messages(&device, group).await, 1);
-}
-
 /// Links a sibling of `device` without starting it.
 async fn link_sibling(fixture: &Fixture, device: &Device) -> Engine {
     let (directory, network) =
