@@ -41,5 +41,8 @@ Any rule that passes the script fails that test. These were rejected on paper:
 | Mark what the remover imports after its exclusion | Files carry saved messages too. |
 | Correct the cutoff by the target's measured offset | Stores have no arrival times, and a late draft looks like a slow clock. |
 
+Two prototypes confirmed that. Ignoring the cutoff's time failed that test and two with correct clocks. A day of tolerance passed the expected failure for a fast clock,
+and failed four tests, such as `exported_exclusion_marks_only_what_was_written_after_it`.
+
 **Tests.** `second_exported_revocation_by_a_removed_user_marks_no_saved_message`, `exported_exclusion_marks_only_what_was_written_after_it`, the simulator's
 `removal_marks_later_messages_while_two_relays_are_down`, and `repro/history/removed_member_is_never_marked_with_two_relays_down`. The expected failure is in `mishaps/wrong_clocks.rs`.

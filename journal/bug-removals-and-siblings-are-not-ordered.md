@@ -47,6 +47,7 @@ Admitting her leaks in the second. Durations since a common event would cancel a
 removing someone everywhere and adding them to one group is how their access is narrowed.
 
 So the removal wins. A queued addition fails, and its error no longer claims that the removal came later. A sealed one gets a removal in the feed.
+`removal_fails_the_earlier_addition_of_a_sibling_with_a_fast_clock` is the second history.
 The expected failures are `clients/earlier_removal_fails_a_later_addition` and `clients/repeated_removal_ends_a_later_addition`.
 
 ## A restored addition is shown as failed after a removal (rank 2)

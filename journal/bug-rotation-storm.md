@@ -21,7 +21,9 @@ follows from its index in the roster.
 
 **What remains.** The same changes make 126 keys when they are sequential, and a message can still miss ten seconds. 250 members were not measured.
 In one simulation of 35 changes among 60 members, with delays of up to 400 ms, the keys ended 6.3 s after the first change. The last wave came from eight members that each rotated with a
-new device's log and then merged, probably in answer to its introduction. Staggering those rotations is the next thing to try.
+new device's log and then merged, probably in answer to its introduction.
+A prototype staggered those rotations by roster index. It changed nothing in two other simulations, whose authors were offline for their changes: 46 keys for 29 changes among 40 members, and 91 for 58 among 70.
+Neither had a storm or a late message, and the prototype was not run on real processes.
 
 **Tests.** `burst_of_concurrent_changes_causes_one_repeated_merge` and `further_changes_do_not_shorten_the_merge_delay_of_a_member` in
 `mishaps/concurrent_joiners.rs`, and `repro/scale/concurrent_changes_cause_a_rotation_storm`.

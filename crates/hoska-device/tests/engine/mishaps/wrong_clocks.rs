@@ -284,3 +284,18 @@ fn final_cutoff_lifts_no_mark_of_a_user_who_was_added_after_the_ratification() {
     assert_eq!(alice.get_member_names(group), ["alice"]);
     assert_eq!(alice.get_late_texts(group), ["late"]);
 }
+
+#[test]
+fn removal_fails_the_earlier_addition_of_a_sibling_with_a_fast_clock() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let [mut phone, mut dana] = ["alice", "dana"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut []);
+    let mut laptop = clock.restart(link_device(relay, &mut phone, "laptop"), 2 * HOUR);
+    let mut phone = clock.restart(phone, 0);
+    let admission = laptop.prepare_addition(group, &[dana.get_contact()]).unwrap();
+    laptop.admit_members(group, &admission, Role::Member).unwrap();
+    clock.advance(HOUR);
+    phone.remove_user(dana.get_user_id()).unwrap();
+    relay.connect(&mut [&mut phone]);
+    check_is_excluded(relay, group, &mut laptop, &mut dana);
+}
