@@ -68,6 +68,13 @@ impl Transaction<'_> {
         self.send_notice(&recipient, &Notice::KeyShare { group: group.id(), keys })
     }
 
+    /// Lets a later recovery or reset of this user open the removal that this device has just authored.
+    /// The reset would exclude this device, so its announcement would not count.
+    pub fn record_own_removal_for_recovery(&mut self, topic: Topic) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        self.record_in_recovery_inbox(&group, &signer.contact.log)
+    }
+
     /// Records a migrated group in the user's own recovery inbox, once. An admin does so for every
     /// member, whose devices may be lost before their upgrade, or join only after it.
     pub fn record_migrated_group(&mut self, topic: Topic) -> Result<(), Error> {

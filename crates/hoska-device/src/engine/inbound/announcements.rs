@@ -16,6 +16,7 @@ use crate::engine::transaction::{Facet, Transaction};
 const MAX_ANNOUNCEMENT_COUNT: usize = 4096;
 const EXCLUSION: u8 = AnnouncementKind::Exclusion as u8;
 const PROMOTION: u8 = AnnouncementKind::Promotion as u8;
+const REVOCATION: u8 = AnnouncementKind::Revocation as u8;
 const UNCHECKED_GRANT: u8 = AnnouncementKind::UncheckedGrant as u8;
 
 /// A row of `announcements`.
@@ -142,31 +143,50 @@ impl Transaction<'_> {
     /// Lists the members whose announcements block this device.
     pub(super) fn list_announcing_users(&mut self, topic: Topic) -> Result<Vec<UserId>, Error> {
         let mut users = BTreeSet::new();
-        for StoredAnnouncement { sender, .. } in self.list_blocking_announcements(topic)? {
-            users.extend((!self.is_excluded(topic, sender)?).then_some(sender.user));
+        for announcement in self.list_blocking_announcements(topic)? {
+            users.extend(self.find_live_sender(topic, &announcement)?);
         }
         Ok(users.into_iter().collect())
     }
 
-    /// Lists the members' announcements of exclusions that this device cannot open. The word of an
-    /// unknown device counts beside a member's announcement of an unknown admin, and both are listed then.
+    /// Lists the members' announcements of exclusions that this device cannot open. The word of any other
+    /// device counts beside a member's announcement of an unknown admin, or of a revocation by the user
+    /// of that device. Both are listed then.
     pub fn list_blocking_announcements(
         &mut self,
         topic: Topic,
     ) -> Result<Vec<StoredAnnouncement>, Error> {
-        let [mut blocking, mut promotions, mut unknown_exclusions] = [const { Vec::new() }; 3];
+        let [mut blocking, mut supporting, mut unverified] = [const { Vec::new() }; 3];
         for announcement in self.list_unopened_announcements(topic)? {
-            match (announcement.kind, self.is_excluded(topic, announcement.sender)?) {
-                (EXCLUSION, true) => unknown_exclusions.push(announcement),
-                (EXCLUSION, false) => blocking.push(announcement),
-                (PROMOTION, false) => promotions.push(announcement),
-                _ => {}
+            match (announcement.kind, self.find_live_sender(topic, &announcement)?.is_some()) {
+                (EXCLUSION, true) => blocking.push(announcement),
+                (EXCLUSION, false) => unverified.push(announcement),
+                (_, true) => supporting.push(announcement),
+                (_, false) => {}
             }
         }
-        if !promotions.is_empty() && !unknown_exclusions.is_empty() {
-            blocking.extend(promotions.into_iter().chain(unknown_exclusions));
+        let users = BTreeSet::from_iter(unverified.iter().map(|it| it.sender.user));
+        supporting.retain(|it| it.kind == PROMOTION || users.contains(&it.sender.user));
+        if !supporting.is_empty() && !unverified.is_empty() {
+            blocking.extend(supporting.into_iter().chain(unverified));
         }
         Ok(blocking)
+    }
+
+    /// Returns the user of the device that has sent `announcement`, if that device is live.
+    fn find_live_sender(
+        &mut self,
+        topic: Topic,
+        announcement: &StoredAnnouncement,
+    ) -> Result<Option<UserId>, Error> {
+        let mut sender = announcement.sender;
+        // Any member can carry a user's revocation.
+        if announcement.kind == REVOCATION {
+            let group = self.get_joined_group(topic)?;
+            let mut authors = group.get_current_view().iter_roster().map(|entry| entry.author);
+            sender = authors.find(|author| author.device == sender.device).unwrap_or(sender);
+        }
+        Ok((!self.is_excluded(topic, sender)?).then_some(sender.user))
     }
 
     /// Lists the applied grants that their authors have announced as unchecked.

@@ -299,6 +299,7 @@ impl Transaction<'_> {
     pub(super) fn seal_removal(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+        self.record_own_removal_for_recovery(topic)?;
         self.record_exclusion_time(topic, user)?;
         self.start_local_review(topic)
     }

@@ -114,6 +114,29 @@ fn removal_by_an_admin_that_the_joiner_does_not_know_binds_it() {
 }
 
 #[test]
+fn removal_by_a_device_that_is_revoked_afterwards_binds_the_joiner() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    phone.remove(group, &mut mallory);
+    relay.connect(&mut [&mut phone]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    let mut joiner = export_addition(relay, group, &mut bob);
+    check_draft_waits(relay, group, phone.get_user_id(), [&mut joiner, &mut laptop, &mut mallory]);
+}
+
+#[test]
+#[should_panic(expected = "K7")]
+fn draft_is_sealed_although_no_holder_of_an_announced_key_returns() {
+    let relay = &mut Relay::default();
+    let (group, mut carol, ..) = block_last_member(relay);
+    relay.connect(&mut [&mut carol]);
+    assert!(carol.find_send_warning(group).unwrap().is_some());
+    assert_eq!(carol.get_texts(group), ["secret"], "K7");
+}
+
+#[test]
 fn unopened_promotion_alone_delays_no_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut bob, _]) = create_group_with_two_admins(relay);

@@ -65,24 +65,6 @@ fn link_request_that_a_stranger_has_used_is_refused() {
     assert!(bob.link_device(&request).is_err(), "the second link succeeds");
 }
 
-/// See `journal/bug-revived-device-acts-on-its-old-view.md`.
-#[test]
-#[should_panic = "the revived device stays pending"]
-fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
-    let relay = &mut Relay::default();
-    let ((mut phone, recovery_key), mut bob) =
-        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
-    let group = create_group(relay, &mut phone, &mut [&mut bob]);
-    let mut laptop = link_device(relay, &mut phone, "laptop");
-    phone.revoke_device(laptop.get_device_id()).unwrap();
-    phone.remove(group, &mut bob);
-    relay.connect(&mut [&mut phone, &mut bob, &mut laptop]);
-    laptop.reset_devices(&recovery_key, &[]).unwrap();
-    relay.connect(&mut [&mut laptop, &mut bob]);
-    let membership = get_membership(&mut laptop, group);
-    assert!(membership != Membership::DevicePending, "the revived device stays pending");
-}
-
 /// Returns a group, its admin, a member, and a device that an exported addition has admitted although
 /// its revocation is saved.
 fn export_outdated_addition(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
@@ -127,10 +109,12 @@ fn admit_by_removed_member(relay: &mut Relay) -> (GroupId, [Peer; 2]) {
     let ((mut phone, recovery_key), mut mallory) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
     let group = create_group(relay, &mut phone, &mut [&mut mallory]);
-    add_member(relay, group, &mut phone, &mut Peer::create_user("bob"), Role::Member);
-    phone.remove(group, &mut mallory);
+    let mut bob = Peer::create_user("bob");
+    add_member(relay, group, &mut phone, &mut Peer::create_user("carol"), Role::Member);
+    add_member(relay, group, &mut phone, &mut bob, Role::Admin);
+    bob.remove(group, &mut mallory);
     let mut recovered = Peer::recover("alice", &recovery_key);
-    relay.connect(&mut [&mut phone]);
+    relay.connect(&mut [&mut bob]);
     relay.connect(&mut [&mut recovered]);
     mallory.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
     mallory.export().into_iter().for_each(|envelope| relay.store(envelope));

@@ -110,14 +110,53 @@ fn key_of_a_removed_member_does_not_readmit_a_revived_device() {
     let ((mut phone, recovery_key), mut mallory) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
     let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut mallory]);
-    phone.remove(group, &mut mallory);
-    relay.connect(&mut [&mut phone, &mut laptop]);
+    let mut admin = Peer::create_user("admin");
+    add_member(relay, group, &mut phone, &mut admin, Role::Admin);
+    admin.remove(group, &mut mallory);
+    relay.connect(&mut [&mut admin, &mut phone, &mut laptop]);
     laptop.reset_devices(&recovery_key, &[]).unwrap();
     relay.connect(&mut [&mut laptop]);
     mallory.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
     mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
     relay.connect(&mut [&mut laptop]);
     assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
+}
+
+#[test]
+fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut bob]);
+    phone.remove(group, &mut bob);
+    relay.connect(&mut [&mut phone, &mut bob, &mut laptop]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+    check_is_excluded(relay, group, &mut laptop, &mut bob);
+}
+
+#[test]
+fn removal_by_a_lost_phone_binds_the_device_that_is_recovered_and_resets() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut mallory) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
+    let group = create_group(relay, &mut phone, &mut [&mut mallory]);
+    let mut bob = Peer::create_user("bob");
+    add_member(relay, group, &mut phone, &mut bob, Role::Member);
+    phone.remove(group, &mut mallory);
+    relay.connect(&mut [&mut phone]);
+    let mut recovered = Peer::recover("alice", &recovery_key);
+    recovered.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut recovered]);
+    mallory.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
+    mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut recovered]);
+    save_text(relay, group, &mut recovered, "secret");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+    relay.connect(&mut [&mut bob, &mut recovered]);
+    assert_eq!(bob.get_texts(group), ["secret"]);
 }
 
 #[test]
