@@ -72,7 +72,7 @@ impl Device {
         link_request: String,
         name: Option<String>,
     ) -> Result<DeviceId, HoskaError> {
-        self.call(move |engine| engine.link_named_device(&link_request, name.as_deref())).await
+        Ok(self.0.link_device(link_request, name).await?)
     }
 
     /// Names one of the user's devices. A device can name itself before it is linked.

@@ -1,9 +1,10 @@
-//! The lookup that precedes a recovery.
+//! The lookups that precede a recovery or a link.
 
 use hoska_group::UserLog;
 use hoska_wire::Network;
 
 use super::{Device, DeviceOptions, StartError};
+use crate::model::DeviceId;
 use crate::{Engine, Environment, Error, StagedStore};
 
 /// Returns the log of the user of `recovery_key` as relays show it within five seconds, for
@@ -25,4 +26,23 @@ pub fn look_up_recovered_user<E: From<Error> + From<StartError>>(
         device.shutdown().await;
         result
     })?)
+}
+
+impl Device {
+    /// Calls [`Engine::link_named_device`] after a lookup, so that it refuses a `link_request` that another
+    /// user has used.
+    pub async fn link_device(
+        &self,
+        link_request: String,
+        name: Option<String>,
+    ) -> Result<DeviceId, Error> {
+        let request = link_request.clone();
+        let precondition = self.call(move |engine| engine.prepare_link(&request)).await?;
+        self.wait_for_precondition(precondition).await?;
+        self.call(move |engine| {
+            let device_id = engine.link_named_device(&link_request, name.as_deref())?;
+            engine.claim_link_request(&link_request).map(|()| device_id)
+        })
+        .await
+    }
 }

@@ -46,3 +46,21 @@ async fn send_pair(device: Device, group: GroupId, is_invalid: bool) -> Result<(
     let second = NewMessage { idempotency_key: is_invalid.then(String::new), ..first.clone() };
     device.call(move |engine| engine.send_messages(group, vec![first, second]).map(drop)).await
 }
+
+#[tokio::test]
+async fn connected_user_refuses_a_link_request_that_a_stranger_has_used() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let [ana, ben] =
+        ["ana", "ben"].map(|name| fixture.start_device(name, DeviceOptions::default()));
+    let [used, unused] = [1, 2].map(|byte| {
+        hoska_group::DeviceSecrets::from_seed(&[byte; 32]).to_link_request().to_string()
+    });
+    let device_id = ana.link_device(used.clone(), None).await.unwrap();
+    wait_until_saved(&ana).await;
+    wait_until(async || ben.get_connectivity().standby.is_some()).await;
+    let error = ben.link_device(used.clone(), None).await.unwrap_err();
+    assert!(error.to_string().contains("already belongs to another user"), "{error}");
+    assert_eq!(ana.link_device(used, None).await.unwrap(), device_id);
+    ben.link_device(unused, None).await.unwrap();
+}

@@ -2,6 +2,7 @@
 
 mod device;
 mod device_table;
+mod link_claim;
 mod log;
 mod log_entry;
 mod pasted;

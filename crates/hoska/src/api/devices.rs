@@ -116,8 +116,7 @@ async fn link_device(
     State(device): State<Device>,
     JsonBody(LinkRequest { link_request, name }): JsonBody<LinkRequest>,
 ) -> Result<Json<LinkResponse>, Error> {
-    let device_id =
-        device.call(move |engine| engine.link_named_device(&link_request, name.as_deref())).await?;
+    let device_id = device.link_device(link_request, name).await?;
     Ok(Json(LinkResponse { device_id }))
 }
 

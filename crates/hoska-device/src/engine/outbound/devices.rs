@@ -10,13 +10,13 @@ use crate::Error;
 use crate::engine::Engine;
 use crate::engine::transaction::Transaction;
 use crate::model::DeviceId;
+use crate::sync::Precondition;
 
 impl Engine {
     /// Links the device that made `link_request`, admits it to every group and sends it the keyring.
     /// Each group waits for a sync or an export, so a link that is revoked before then reveals none.
     pub fn link_device(&mut self, link_request: &str) -> Result<DeviceId, Error> {
-        let LinkRequest { keys, token } =
-            link_request.parse().map_err(|error| Error::from_argument("link_request", error))?;
+        let request @ LinkRequest { keys, token } = parse_link_request(link_request)?;
         let device_id = keys.derive_id();
         self.transact(|transaction| {
             let signer = transaction.get_signer()?;
@@ -25,6 +25,7 @@ impl Engine {
                 return Ok(device_id);
             }
             transaction.check_device_is_unused(device_id)?;
+            transaction.check_request_is_unclaimed(&request)?;
             log.link_device(LogSigner::Device(&signer.secrets), keys).map_err(convert_log_error)?;
             transaction.publish_revocations(&log)?;
             transaction.publish_log(log)?;
@@ -45,6 +46,21 @@ impl Engine {
             transaction.record_link_date(device_id)?;
             transaction.share_dismissals(&keys)?;
             Ok(device_id)
+        })
+    }
+
+    /// Returns the lookup that shows [`Self::link_device`] whether another user has used `link_request`.
+    pub(crate) fn prepare_link(&mut self, link_request: &str) -> Result<Precondition, Error> {
+        let request = parse_link_request(link_request)?;
+        let claim = request.derive_claim(self.transact(|transaction| transaction.get_user_id())?);
+        Ok(Precondition::Lookups(vec![RevocationInbox::new(&claim)]))
+    }
+
+    /// Publishes what the lookup of [`Self::prepare_link`] finds.
+    pub(crate) fn claim_link_request(&mut self, link_request: &str) -> Result<(), Error> {
+        let request = parse_link_request(link_request)?;
+        self.transact(|transaction| {
+            transaction.publish_revocations(&request.derive_claim(transaction.get_user_id()?))
         })
     }
 
@@ -115,10 +131,34 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Fails if a lookup has found another user's claim to `request`.
+    fn check_request_is_unclaimed(&self, request: &LinkRequest) -> Result<(), Error> {
+        let claim = request.derive_claim(self.get_user_id()?);
+        match self.find_revoking_log(claim.user_id())? {
+            Some(claims) if claim.lacks_entries_of(&claims) => Err(Error::NotPermitted(format!(
+                "device {} of link_request already belongs to another user",
+                request.keys.derive_id()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Sends the user's log to its revocation inbox, where admins with an older contact find it.
     pub fn publish_revocations(&mut self, log: &UserLog) -> Result<(), Error> {
         let notice = Notice::UserLog(log.with_sibling_key(&self.memory.secrets));
         self.send_notice(&RevocationInbox::new(log).public_keys(), &notice)
+    }
+
+    /// Publishes the log of a migrated store at its first sync. Release 0.1.0 published no link and no
+    /// sibling key, so a grant of one of its contacts could reach only the devices in that contact.
+    pub(super) fn publish_migrated_log(&mut self) -> Result<(), Error> {
+        if self.memory.is_synced(self.memory.get_inbox())
+            && self.gate.execute("DELETE FROM unpublished_log", [])? > 0
+            && let Some(contact) = self.memory.contact.clone().filter(|_| !self.memory.is_revoked())
+        {
+            self.publish_revocations(&contact.log)?;
+        }
+        Ok(())
     }
 
     /// Sends `log` once to each of `devices` that it excludes. The excluding device may not have known
@@ -200,6 +240,10 @@ impl Transaction<'_> {
         }
         Ok(())
     }
+}
+
+fn parse_link_request(text: &str) -> Result<LinkRequest, Error> {
+    text.parse().map_err(|error| Error::from_argument("link_request", error))
 }
 
 fn convert_log_error(error: LogError) -> Error {

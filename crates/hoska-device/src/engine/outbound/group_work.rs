@@ -47,6 +47,7 @@ impl Transaction<'_> {
         }
         if topic == self.memory.get_inbox() {
             self.memory.groups_with_work.remove(&topic);
+            self.publish_migrated_log()?;
             return self.queue_removals_from_new_groups();
         }
         if self.memory.is_sibling_inbox(topic) {
@@ -112,6 +113,7 @@ impl Transaction<'_> {
             .groups_with_work
             .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
         if self.has_queued_removals(self.memory.get_inbox())?
+            || self.gate.has_row("SELECT 1 FROM unpublished_log", [])?
             || self.gate.has_row("SELECT 1 FROM unsynced_former_siblings", [])?
         {
             self.memory.groups_with_work.insert(self.memory.get_inbox());

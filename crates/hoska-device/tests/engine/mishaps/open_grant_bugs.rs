@@ -88,6 +88,17 @@ fn exported_addition_shows_a_revoked_device_no_membership_event() {
     assert!(phone.get_group(group).is_err(), "the excluded device reads the members");
 }
 
+/// K5; see `journal/bug-grant-sealed-before-its-checks.md`.
+#[test]
+#[should_panic = "the excluded device reads the message"]
+fn exported_addition_shows_a_revoked_device_no_exported_message() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, _, mut phone]) = export_outdated_addition(relay);
+    alice.queue_draft(group, build_message("secret"));
+    alice.export().into_iter().for_each(|envelope| relay.store(envelope));
+    assert_is_unreadable(relay, group, &mut phone);
+}
+
 /// K13; see `journal/bug-rename-reaches-a-removed-member.md`.
 #[test]
 #[should_panic = "the removed member reads the name"]

@@ -152,3 +152,26 @@ fn upgraded_admin_finds_a_revocation_that_has_missed_its_group() {
     relay.connect(&mut [&mut bob]);
     check_is_excluded(relay, group, &mut bob, &mut phone);
 }
+
+#[test]
+fn revocation_reaches_a_group_that_adds_an_old_contact_after_the_upgrade_of_its_user() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let mut contact: Contact = phone.get_contact().parse().unwrap();
+    contact.log = contact.log.without_sibling_keys();
+    let directory = phone.close();
+    let connection = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
+    connection.execute_batch("INSERT INTO unpublished_log VALUES (1)").unwrap();
+    drop(connection);
+    let mut phone = Peer::open(directory, "migrated");
+    relay.connect(&mut [&mut phone]);
+
+    let group = create_group_with_contact(relay, &mut bob, contact.to_string());
+    crate::saving::set_relays(&mut bob, &[1, 2, 3]);
+    crate::saving::report_receipts(&mut bob, hoska_wire::Class::Control, usize::MAX, &[1, 2]);
+    relay.connect(&mut [&mut bob]);
+    let mut laptop = link_by_file(&mut phone, "laptop");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    check_is_excluded(relay, group, &mut bob, &mut phone);
+}

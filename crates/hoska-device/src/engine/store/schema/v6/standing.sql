@@ -9,3 +9,7 @@ CREATE TABLE key_requests (
     needs_sync INTEGER NOT NULL,  -- set from the notice until the group's next sync
     UNIQUE (topic, device, key_id)
 ) STRICT;
+
+-- A migrated store sends its log to the user's revocation inbox once. A new one has no profile yet.
+CREATE TABLE unpublished_log (id INTEGER PRIMARY KEY) STRICT;
+INSERT INTO unpublished_log SELECT 1 FROM profile;
