@@ -97,8 +97,8 @@ pub enum Notice {
     KeyRequest {
         /// The group.
         group: Topic,
-        /// The sender's user.
-        user: UserId,
+        /// The entries of its user's log that link the sender.
+        log: UserLog,
         /// At most [`crate::MAX_REQUESTED_IDS`] key events.
         key_ids: Vec<EventId>,
     },
@@ -280,6 +280,7 @@ pub fn open_notice(
         }
         Notice::UserLog(log)
         | Notice::DeviceLabels { log, .. }
+        | Notice::KeyRequest { log, .. }
         | Notice::Dismissals { log, .. } => check_log(log)?,
         Notice::Extension(extension) => {
             if let Some(NoticeItem::SiblingSecrets { log, .. }) = extension.decode() {
@@ -293,7 +294,6 @@ pub fn open_notice(
         | Notice::Withdrawal { .. }
         | Notice::Confirmation(_)
         | Notice::LinkRefusal
-        | Notice::KeyRequest { .. }
         | Notice::Announcement(_)
         | Notice::Removal(_) => {}
     }

@@ -291,7 +291,7 @@ impl UserLog {
     }
 
     /// Returns the log of only the first link of `device` and that entry's past.
-    pub(crate) fn to_link_past(&self, device: DeviceId) -> Option<Self> {
+    pub fn to_link_past(&self, device: DeviceId) -> Option<Self> {
         let links_device = |(_, entry): &&(EntryId, Entry)| {
             entry.statement.action.list_linked_keys().iter().any(|keys| keys.derive_id() == device)
         };

@@ -106,7 +106,7 @@ pub enum Notice {
     Confirmation { _grants: Vec<Id> },
     LinkRefusal,
     Announcement { id: Id, kind: u8, _log: Log },
-    KeyRequest { _group: Id, _user: Id, _keys: Vec<Id> },
+    KeyRequest { _group: Id, _log: Log, _keys: Vec<Id> },
 }
 
 /// The payload of [`Notice::Extension`].

@@ -1,7 +1,7 @@
 //! The processor of inbox events.
 
 use hoska_gate::{Candidate, Condition};
-use hoska_group::{Author, Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
+use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::Error;
@@ -84,9 +84,8 @@ impl Transaction<'_> {
             Notice::KeyShare { keys, .. } => {
                 keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
             }
-            Notice::KeyRequest { group, user, key_ids } => {
-                let requester = Author { user, device: sender.derive_id() };
-                self.record_key_request(group, requester, &key_ids)?;
+            Notice::KeyRequest { group, log, key_ids } => {
+                self.record_key_request(group, log.user_id(), envelope.id(), &key_ids)?;
             }
             Notice::Acknowledgment { group, ids } => {
                 let device = sender.derive_id();

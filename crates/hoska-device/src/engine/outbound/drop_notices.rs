@@ -126,7 +126,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn report_removal_to_requester(
+    fn report_removal_to_requester(
         &mut self,
         group: &Group,
         request: &Request,

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_group::{
-    Author, DeviceId, Group, LinkedDevice, MAX_REQUESTED_IDS, Notice, Request, RequestKind,
-    SyncProgress, UserId, UserLog,
+    DeviceId, Group, LinkedDevice, MAX_REQUESTED_IDS, Notice, ReceivedNotice, SharedKey,
+    SyncProgress, UserId, UserLog, open_notice,
 };
 use hoska_wire::{EventId, Topic};
 
@@ -42,7 +42,8 @@ impl Transaction<'_> {
         if announcements.is_empty() {
             return Ok(());
         }
-        let user = self.get_user_id()?;
+        let own_log = &self.get_signer()?.contact.log;
+        let log = own_log.to_link_past(self.memory.secrets.id()).unwrap_or_else(|| own_log.clone());
         for device in self.list_likely_holders(&group, logs)? {
             let mut key_ids = Vec::new();
             for announcement in &announcements {
@@ -54,7 +55,7 @@ impl Transaction<'_> {
             if !key_ids.is_empty() {
                 self.send_notice(
                     &device.keys,
-                    &Notice::KeyRequest { group: topic, user, key_ids },
+                    &Notice::KeyRequest { group: topic, log: log.clone(), key_ids },
                 )?;
             }
         }
@@ -84,11 +85,12 @@ impl Transaction<'_> {
     pub fn record_key_request(
         &mut self,
         topic: Topic,
-        requester: Author,
+        user: UserId,
+        notice_id: EventId,
         key_ids: &[EventId],
     ) -> Result<(), Error> {
         for id in key_ids.iter().take(MAX_REQUESTED_IDS) {
-            let row = (topic.0, requester.user.0, requester.device.0, id.0);
+            let row = (topic.0, user.0, notice_id.0, id.0);
             self.gate.execute("REPLACE INTO key_requests VALUES (?, ?, ?, ?, 0)", row)?;
         }
         let delete =
@@ -129,18 +131,19 @@ impl Transaction<'_> {
             return Ok(());
         }
         let group = self.get_joined_group(topic)?;
-        for request in self.list_answerable_requests(&group)? {
-            let requester = request.requester;
-            for id in &request.ids {
+        for (notice_id, key_ids) in self.list_answerable_requests(&group)? {
+            for id in &key_ids {
                 let delete =
-                    "DELETE FROM key_requests WHERE topic = ? AND device = ? AND key_id = ?";
-                self.gate.execute(delete, (topic.0, requester.device.0, id.0))?;
+                    "DELETE FROM key_requests WHERE topic = ? AND notice = ? AND key_id = ?";
+                self.gate.execute(delete, (topic.0, notice_id.0, id.0))?;
             }
-            self.report_removal_to_requester(&group, &request)?;
-            if !self.is_excluded(topic, requester)?
-                && let Some((keys, notices)) = group.share_keys(requester, &request.ids, |_| None)
+            if let Some(envelope) = self.find_envelope(notice_id)?
+                && let Ok(ReceivedNotice { sender, notice: Notice::KeyRequest { log, .. } }) =
+                    open_notice(&envelope, &self.memory.secrets)
+                && let Some(answer) =
+                    self.build_answer(&group, sender.derive_id(), log, &key_ids)?
             {
-                notices.iter().try_for_each(|notice| self.send_notice(&keys, notice))?;
+                self.send_notice(&sender, &answer)?;
             }
         }
         if self.memory.is_synced(topic) {
@@ -151,27 +154,46 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the stored requests for applied keys of `group`, by live devices and by removed users.
-    fn list_answerable_requests(&self, group: &Group) -> Result<Vec<Request>, Error> {
-        let query = "SELECT user, device, key_id FROM key_requests WHERE topic = ?";
-        let mut key_ids = BTreeMap::<Author, Vec<EventId>>::new();
-        for (user, device, id) in self.gate.query_all(query, [group.id().0], |it| it.try_into())? {
-            if group.contains(EventId(id)) {
-                let requester = Author { user: UserId(user), device: DeviceId(device) };
-                key_ids.entry(requester).or_default().push(EventId(id));
+    /// Returns the control keys `key_ids` if the user of `log` is a member, and otherwise its state.
+    /// Returns `None` unless `requester` is live in `log` with every known revocation.
+    fn build_answer(
+        &self,
+        group: &Group,
+        requester: DeviceId,
+        log: UserLog,
+        key_ids: &[EventId],
+    ) -> Result<Option<Notice>, Error> {
+        let (topic, user) = (group.id(), log.user_id());
+        let known_logs = group.get_user_log(user).into_iter().chain(self.find_known_log(user)?);
+        if !known_logs.fold(log, |union, known| union.to_union(&known)).is_live(requester) {
+            return Ok(None);
+        }
+        if group.get_current_view().find_member(user).is_some() {
+            let find_key = |&id| Some((id, SharedKey::Control(group.get_control_key(id)?.clone())));
+            let keys = key_ids.iter().filter_map(find_key).collect();
+            return Ok(Some(Notice::KeyShare { group: topic, keys }));
+        }
+        Ok(match group.find_dropped_user(user) {
+            Some(dropped) => {
+                dropped.causes.first().map(|&cause| Notice::Dropped { group: topic, cause })
+            }
+            None => group.build_removal_report(user).map(Notice::Removal),
+        })
+    }
+
+    /// Lists the applied keys of `group` that its current and former members have requested, by notice.
+    fn list_answerable_requests(
+        &self,
+        group: &Group,
+    ) -> Result<BTreeMap<EventId, Vec<EventId>>, Error> {
+        let query = "SELECT user, notice, key_id FROM key_requests WHERE topic = ?";
+        let users = BTreeSet::from_iter(group.iter_granted_users());
+        let mut key_ids = BTreeMap::<EventId, Vec<EventId>>::new();
+        for (user, notice, id) in self.gate.query_all(query, [group.id().0], |it| it.try_into())? {
+            if group.contains(EventId(id)) && users.contains(&UserId(user)) {
+                key_ids.entry(EventId(notice)).or_default().push(EventId(id));
             }
         }
-        key_ids.retain(|&requester, _| {
-            group.is_live(requester)
-                || group.build_removal_report(requester.user).is_some_and(|it| !it.is_void)
-        });
-        let to_request = |(requester, ids)| Request {
-            kind: RequestKind::Keys,
-            requester,
-            attempt: 0,
-            ids,
-            introduction: Vec::new(),
-        };
-        Ok(key_ids.into_iter().map(to_request).collect())
+        Ok(key_ids)
     }
 }

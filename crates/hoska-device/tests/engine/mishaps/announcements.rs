@@ -234,8 +234,9 @@ fn former_member_shares_no_key_with_a_removed_user() {
     let (group, mut carol, [mut alice, _], mut mallory) = block_last_member(relay);
     let keys = relay.envelopes.iter().filter(|envelope| envelope.key_seal().is_some());
     let key_ids = Vec::from_iter(keys.map(hoska_wire::Envelope::id));
-    for user in [mallory.get_user_id(), carol.get_user_id()] {
-        let request = hoska_group::Notice::KeyRequest { group, user, key_ids: key_ids.clone() };
+    for contact in [mallory.get_contact(), carol.get_contact()] {
+        let hoska_group::Contact { log, .. } = contact.parse().unwrap();
+        let request = hoska_group::Notice::KeyRequest { group, log, key_ids: key_ids.clone() };
         relay.store(mallory.seal_notice(&mut alice, &request));
         relay.connect(&mut [&mut alice]);
     }

@@ -4,10 +4,10 @@
 CREATE TABLE key_requests (
     topic      BLOB NOT NULL,
     user       BLOB NOT NULL,
-    device     BLOB NOT NULL,
+    notice     BLOB NOT NULL,
     key_id     BLOB NOT NULL,
     needs_sync INTEGER NOT NULL,  -- set from the notice until the group's next sync
-    UNIQUE (topic, device, key_id)
+    UNIQUE (topic, notice, key_id)
 ) STRICT;
 
 -- A migrated store sends its log to the user's revocation inbox once. A new one has no profile yet.
