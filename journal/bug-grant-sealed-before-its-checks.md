@@ -25,4 +25,4 @@ every member's drafts until a confirmation would close the rest for connected se
 So the exporter now [announces](bug-newer-member-misses-a-stale-exclusion.md#announcements) a create or grant that leaves it without a lookup, and only then do members wait for their own. That costs each connected member one lookup per such user.
 K6 has no fix: the file has a wrap for each device in the contact, and its bytes are the same whether or not a revocation exists elsewhere.
 
-**Tests.** `saved_revocation_binds_…` in `mishaps/announcements.rs`. Expected to fail: `exported_addition_shows_a_revoked_device_…`. Passing: `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.
+**Tests.** `saved_revocation_binds_…` in `mishaps/announcements.rs`. Expected to fail: both `exported_addition_shows_a_revoked_device_…`. Passing: `mishaps/queued_grants.rs`; the scripts `membership/link_revoked_before_connection_reads_group` and `membership/offline_admin_adds_to_closed_group`.

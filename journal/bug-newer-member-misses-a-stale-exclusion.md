@@ -64,3 +64,15 @@ It cannot open a later removal of the requester, so it shares no secret. No even
 **What remains.** If no holder returns, the key may remove any member, and each of those histories gives the device the same bytes. It waits, and the reason of each queued send names a successor group as the response.
 
 **Tests.** `former_member_…` and `file_of_a_former_member_ends_the_wait` in `mishaps/announcements.rs`; the scenarios `announced-key-has-no-holder-3062000393` and `joiner-waits-after-both-admins-leave-3072002461`.
+
+The first version answered only devices in the holder's view. In seed 3083000140 a dropped user had linked the requester later, so the request now has the entries that link its sender.
+
+## The announcer is revoked afterwards
+
+**Found by** reading the code (a model). A phone removed a member and was then revoked. The joiner took the revocation from its announcement, ignored the phone's own announcement, and sealed for the removed member.
+
+**Fix.** An announced revocation by a live device now makes that user's other announcements count, as a promotion does. The wait ends with the key of the revocation, so a thief cannot prolong it.
+
+**Rejected.** Believing a revoked device without that limit: a thief could block the group for good with one forged key, even after a reset. So the leak remains while the joiner has the revocation and no unopened key carries it.
+
+**Tests.** `removal_by_a_device_that_is_revoked_afterwards_binds_the_joiner`. Expected to fail: the two tests that name K7 in `mishaps/announcements.rs`.

@@ -12,8 +12,12 @@ Row N118, rank 2. Status: partly fixed.
 
 A device that gets a second user's link also answers with a `LinkRefusal`, and the linker then revokes it. So it stays in that user's groups only until both have connected. A stolen device can use that notice only to have itself revoked.
 
-**What remains.** If the two users share no group, or the first link has not arrived, the caller has the same state as for an unused request, and the link
-succeeds. The device gets the keys until the refusal, which a modified client omits. Closing that needs an answer from the device before it gets any key, which a link by file does not have. Refusing a device whose inbox at relays is not empty would
-also refuse a link that a sibling or a restored store repeats, and anyone who has seen the request could block it. The device's holder has asked for these keys by showing the request to the second user.
+A running device now also publishes a claim to the request, and looks up earlier claims before it links. The claim is a log under a key that derives from the link token, so the lookups of revocations find it.
+It names the user by a hash, so a sibling or a restored store can repeat the link. Whoever has seen the request can block it with a false claim, but could link the device itself anyway.
 
-**Test.** `link_request_that_another_user_has_used_is_refused` and `device_that_belongs_to_another_user_refuses_a_link_and_is_revoked`. Expected to fail: `link_request_that_a_stranger_has_used_is_refused`.
+**Cost.** A link waits for one lookup, at most 5 s, and writes one more notice.
+
+**What remains.** Without a relay, or before the first claim is saved, the caller has the same state as for an unused request, and the link succeeds. The device gets the keys until the refusal, which a modified client omits.
+Closing that needs an answer from the device before it gets any key, which a link by file does not have. `Engine::link_device`, for programs without relays, neither looks up nor claims.
+
+**Tests.** `connected_user_refuses_a_link_request_that_a_stranger_has_used`, `link_request_that_another_user_has_used_is_refused` and `device_that_belongs_to_another_user_refuses_a_link_and_is_revoked`. Expected to fail: `link_request_that_a_stranger_has_used_is_refused`.

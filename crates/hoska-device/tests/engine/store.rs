@@ -103,6 +103,7 @@ fn full_store_keeps_the_parent_of_an_urgent_reply_whose_key_comes_later() {
     let (control_events, messages) = alice
         .export()
         .into_iter()
+        .filter(|event| event.topic() == group)
         .partition(|event| event.header().class == hoska_wire::Class::Control);
     bob.import(messages).unwrap_err();
     bob.import(control_events).unwrap();

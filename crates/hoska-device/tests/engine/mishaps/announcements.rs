@@ -137,6 +137,23 @@ fn draft_is_sealed_although_no_holder_of_an_announced_key_returns() {
 }
 
 #[test]
+#[should_panic(expected = "K7")]
+fn removal_binds_a_joiner_that_has_the_revocation_of_its_author_before_any_key_carries_it() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    phone.remove(group, &mut mallory);
+    relay.connect(&mut [&mut phone]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    let mut joiner = export_addition(relay, group, &mut bob);
+    joiner.create_group_with(&mut [&mut laptop]);
+    relay.connect(&mut [&mut joiner]);
+    save_text(relay, group, &mut joiner, "secret");
+    mallory.deliver(relay.envelopes.clone());
+    assert_eq!(mallory.get_texts(group), NO_TEXTS, "K7");
+}
+
+#[test]
 fn unopened_promotion_alone_delays_no_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut bob, _]) = create_group_with_two_admins(relay);
