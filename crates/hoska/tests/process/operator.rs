@@ -242,10 +242,10 @@ fn returning_device_reports_the_messages_that_expired() {
         || [0, 1, 2].map(|index| fixture.cluster.get_relay_status(index).unwrap().event_count);
     alice.wait_until_all_saved();
     let initial_count = count_events().into_iter().max().unwrap();
-    // Replaces the key, with a removal, a key and a cutoff: one event more than there are messages.
+    // Replaces the key, with a removal, a key, a cutoff and a recovery entry. Two messages expire.
     alice.remove_member(group_id, carol.get_identity().unwrap().user_id.unwrap(), None).unwrap();
     alice.wait_until_all_saved();
-    wait_until("the messages have expired", || count_events() == [initial_count + 1; 3]);
+    wait_until("the messages have expired", || count_events() == [initial_count + 2; 3]);
 
     bob.restart(ONLINE).unwrap();
     wait_until("the device counts them", || bob.get_group(group_id).unwrap().missed_count == 2);

@@ -63,6 +63,8 @@ mod tests {
             migrate(&store, version).unwrap();
             let uses_relays = store.prepare("SELECT 1 FROM relay_contacts").unwrap().exists([]);
             assert_eq!(uses_relays.unwrap(), version > 0, "version {version}");
+            let publishes_log = store.prepare("SELECT 1 FROM unpublished_log").unwrap().exists([]);
+            assert_eq!(publishes_log.unwrap(), version > 0, "version {version}");
         }
     }
 }

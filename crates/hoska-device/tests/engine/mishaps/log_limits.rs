@@ -124,9 +124,7 @@ fn recovery_after_a_lookup_displaces_no_device_and_joins_after_a_revocation_or_r
     }
 }
 
-/// N56; see `journal/bug-twenty-fifth-device.md`.
 #[test]
-#[should_panic = "the recovery displaces a device"]
 fn recovery_without_a_lookup_displaces_no_device() {
     let relay = &mut Relay::default();
     let (group, mut alice, mut devices, recovery_key) = fill_devices(relay);
@@ -138,4 +136,21 @@ fn recovery_without_a_lookup_displaces_no_device() {
     let is_member = get_membership(&mut last, group) == Membership::Member;
     assert!(is_member || last.get_identity().unwrap().warning.is_some());
     assert!(is_member, "the recovery displaces a device");
+}
+
+/// N56; see `journal/bug-twenty-fifth-device.md`.
+#[test]
+#[should_panic = "the links displace a device"]
+fn concurrent_links_at_the_limit_displace_no_earlier_device() {
+    let relay = &mut Relay::default();
+    let (group, mut alice, mut devices, _) = fill_devices(relay);
+    let [first, second, revoked, .., last] = &mut devices[..] else { unreachable!() };
+    relay.connect(&mut [first]);
+    first.revoke_device(revoked.get_device_id()).unwrap();
+    relay.connect(&mut [first, second]);
+    first.link_sibling("laptop");
+    second.link_sibling("tablet");
+    relay.connect(&mut [first, second, &mut alice, last]);
+    assert!(last.get_identity().unwrap().warning.is_some());
+    assert!(get_membership(last, group) == Membership::Member, "the links displace a device");
 }
