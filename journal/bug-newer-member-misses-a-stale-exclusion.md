@@ -66,6 +66,8 @@ It cannot open a later removal of the requester, so it shares no secret. No even
 **Tests.** `former_member_…` and `file_of_a_former_member_ends_the_wait` in `mishaps/announcements.rs`; the scenarios `announced-key-has-no-holder-3062000393` and `joiner-waits-after-both-admins-leave-3072002461`.
 
 The first version answered only devices in the holder's view. In seed 3083000140 a dropped user had linked the requester later, so the request now has the entries that link its sender.
+An independent tester (a model) of the fix showed the same for a user who joined after the holder had left (`membership/later_joiner_gets_no_key_from_a_former_member`). A member who is asked for a key that it lacks now asks in turn.
+If every member whom the holder knows has left too, the wait remains (`--leave`): the holder cannot tell that user from a stranger.
 
 ## The announcer is revoked afterwards
 

@@ -107,7 +107,7 @@ impl Transaction<'_> {
             }
             if kind == RequestKind::Keys
                 && request_count + 1 == BROADCAST_ATTEMPT_COUNT
-                && self.has_outbox_entries(topic)?
+                && self.needs_announced_keys(topic)?
             {
                 self.memory.groups_with_work.insert(topic);
             }

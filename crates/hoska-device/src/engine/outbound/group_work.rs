@@ -85,7 +85,7 @@ impl Transaction<'_> {
         self.review_restored_drafts(topic)?;
         match self.find_blocker(topic)? {
             None => self.seal_outbox(topic)?,
-            Some(Blocker::UnopenedExclusion) if self.has_outbox_entries(topic)? => {
+            Some(Blocker::UnopenedExclusion) if self.needs_announced_keys(topic)? => {
                 self.request_announced_keys(topic)?;
             }
             Some(_) => {}

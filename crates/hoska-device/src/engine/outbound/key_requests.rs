@@ -19,7 +19,15 @@ const MAX_RECIPIENT_COUNT: usize = 24;
 const MAX_STORED_KEY_COUNT: usize = 4096;
 
 impl Transaction<'_> {
-    /// Requests the announced keys that block the outbox of `topic`, once from each likely holder.
+    /// Returns true if `topic` has an outbox, or a request for an announced key that this device lacks
+    /// too. A holder that has left answers no user who joined after that.
+    pub fn needs_announced_keys(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM key_requests WHERE topic = ?1
+                     AND key_id IN (SELECT id FROM announcements WHERE topic = ?1)";
+        Ok(self.has_outbox_entries(topic)? || self.gate.has_row(query, [topic.0])?)
+    }
+
+    /// Requests the announced keys that block `topic`, once from each likely holder.
     pub(super) fn request_announced_keys(&mut self, topic: Topic) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;

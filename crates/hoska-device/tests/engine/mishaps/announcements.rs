@@ -237,6 +237,24 @@ fn former_member_that_connects_later_ends_the_wait() {
 }
 
 #[test]
+fn member_requests_a_key_for_a_joiner_that_its_holder_does_not_know() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let [mut carol, mut dave] = ["carol", "dave"].map(Peer::create_user);
+    add_member(relay, group, &mut alice, &mut carol, Role::Admin);
+    leave_group(&mut alice, group);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    add_member(relay, group, &mut carol, &mut dave, Role::Member);
+    bob.remove(group, &mut mallory);
+    leave_group(&mut bob, group);
+    upload_export(relay, &mut bob);
+    save_text(relay, group, &mut dave, "secret");
+    assert_eq!(dave.get_texts(group), NO_TEXTS);
+    relay.connect(&mut [&mut alice, &mut carol, &mut dave]);
+    assert_eq!(carol.get_texts(group), ["secret"]);
+}
+
+#[test]
 fn file_of_a_former_member_ends_the_wait() {
     let (group, mut carol, [mut alice, _], _) = block_last_member(&mut Relay::default());
     alice.pull(&mut carol);
