@@ -176,8 +176,7 @@ impl Engine {
     ) -> Result<Self, Error> {
         let recovery_key = parse_recovery_key(recovery_key)?;
         let full_log = known_log.filter(|log| log.iter_live_devices().count() == MAX_LIVE_DEVICES);
-        let secrets =
-            recovery::generate_secrets(full_log, known_log.is_some(), &mut environment.rng);
+        let secrets = recovery::generate_secrets(full_log, &mut environment.rng);
         let min_generation = known_log.map_or(0, |log| log.generation().saturating_add(1));
         let mut log = match previous_contact {
             None => UserLog::recover(

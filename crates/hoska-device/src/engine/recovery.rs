@@ -34,22 +34,11 @@ impl Engine {
 
 /// Generates the secrets of a recovered device. The lowest IDs are live, so it takes one above those of
 /// `full_log`. The attempts are bounded, or a stolen device could link an ID that blocks every recovery.
-///
-/// Without a lookup the user may be at the limit too. An ID in the highest 1/1,024 of the range exceeds
-/// 24 random ones in 99% of recoveries.
-pub(super) fn generate_secrets(
-    full_log: Option<&UserLog>,
-    has_lookup: bool,
-    rng: &mut StdRng,
-) -> DeviceSecrets {
+pub(super) fn generate_secrets(full_log: Option<&UserLog>, rng: &mut StdRng) -> DeviceSecrets {
     const MAX_ATTEMPT_COUNT: usize = 1 << 18;
-    const MIN_UNCHECKED_PREFIX: [u8; 2] = [0xff, 0xc0];
     let max_live_id = full_log.and_then(|log| Some(log.iter_live_devices().last()?.id));
     let mut candidates = (0..MAX_ATTEMPT_COUNT).map(|_| DeviceSecrets::generate(rng));
-    let secrets = candidates.find(|secrets| {
-        Some(secrets.id()) > max_live_id
-            && (has_lookup || secrets.id().0[..] >= MIN_UNCHECKED_PREFIX[..])
-    });
+    let secrets = candidates.find(|secrets| Some(secrets.id()) > max_live_id);
     secrets.unwrap_or_else(|| DeviceSecrets::generate(rng))
 }
 

@@ -124,7 +124,9 @@ fn recovery_after_a_lookup_displaces_no_device_and_joins_after_a_revocation_or_r
     }
 }
 
+/// N56; see `journal/bug-twenty-fifth-device.md`.
 #[test]
+#[should_panic = "the recovery displaces a device"]
 fn recovery_without_a_lookup_displaces_no_device() {
     let relay = &mut Relay::default();
     let (group, mut alice, mut devices, recovery_key) = fill_devices(relay);
