@@ -1,6 +1,6 @@
 # New members never find a saved message if all three homes of their inbox are lost
 
-A new find, rank 1. Status: fixed, with the limit below.
+A new find, rank 1. Status: fixed, with the limits at the end.
 
 Found by an independent tester (a model) of recorded histories: `history/surviving_listed_relay_lacks_the_invitations`. The sender and four of five relay disks
 were lost before 16 new members had connected. A relay that the operation listed survived with the message, and 5 to 8 members never learned of the group.
@@ -43,11 +43,7 @@ Inviting all silent members again instead would put up to 690 notices ahead of t
 
 **Cost.** Every relay stores every invitation. That was not measured at the fleet's size.
 
-**Limit.** A stand-in that was down, full or not yet installed misses that copy. A courier does not know an invitation's group, and
-earlier releases did not name it. A returning home that hears no other also signs without them. The loss then takes the inviting device and every disk that has the invitation.
-Refusing to sign in those cases would stop all saving on a side without a home. Closing it needs the invitations inside the grant, which changes the event format.
-
-**Tests.** `invitations::*` in the relay's core tests, one of them an expected failure for the limit, and `saving::invitation_is_uploaded_with_its_group`.
+**Tests.** `invitations::*` in the relay's core tests, and `saving::invitation_is_uploaded_with_its_group`.
 
 ## Homes that are catching up
 
@@ -59,7 +55,28 @@ that hangs stop all saving. A stand-in now asks every linked home for the archiv
 
 **Cost.** During a catch-up, the first receipt of each partition takes up to three more round trips between relays.
 
-A home still signed between its start and its first link, and the script failed in 3 of 5 runs. A starting home now holds its devices' publishes until it hears another, for at most 1.5 s,
-and 10 of 10 runs passed. The script is listed as racy, because a home whose links are slower than that, or silent, signs like one on the far side of a partition.
+A home still signed between its start and its first link, and the script failed in 3 of 5 runs. Holding the publishes of its own devices missed those that another edge forwards.
 
-**Test.** `home_that_is_catching_up_signs_only_with_the_invitation`.
+## Every relay has every archive
+
+The developer (a model) then showed seven losses with core tests: that forwarded publish; a home that had caught up with another stale home; a home that hears only stand-ins;
+a stand-in that had been down, before or after the homes failed; an added relay; and a courier's upload.
+
+**Cause.** Only homes replicated an archive, and any one home counted as a sufficient source.
+
+**Fix.** Homes offer their archives to every relay. A holder that is not complete signs after a copy from a complete home, or else from every holder of its route that it hears. The reports of
+anti-entropy are that evidence, so a stand-in normally waits for nothing. The wait at a start is now on the holder's side. A holder archives each new notice of a repair, because a courier cannot tell which are invitations.
+
+**Cost.** Every relay stores every invitation and carried notice twice, and a scan has up to 1,024 more items. A stand-in's first receipt without a home takes one more round trip between relays. While no home is complete, a holder
+that sends heartbeats and answers no pull blocks the receipts of the others that have had a gap with it. None of this was measured at the fleet's size.
+
+**Tests.** `invitations::*`. `home_that_is_catching_up_signs_only_with_the_invitation` required no receipt while the backlog was paused. Short pages of an archive [now pass the backlog](bug-copies-block-slow-relay-links.md), so it
+destroys the other disks at the first receipt instead.
+
+## What remains
+
+A relay that hears no holder with the invitation still signs (`relay_that_hears_no_other_signs_only_with_the_invitation`, an expected failure). Its store and its input are the same whether or not an
+invitation was saved while it was down, and members do not have the invitations of others. Refusing would break the promise of one receipt from a single relay, and stop all saving on a side whose relays have restarted.
+Closing it needs the invitations inside the grant, which changes the event format.
+
+Invitations that earlier releases have uploaded stay on the homes of their inbox. A relay cannot tell them from the far more numerous acknowledgments and key shares.

@@ -2,7 +2,7 @@
 //!
 //! An invitation belongs to its recipient's inbox, whose homes need not be those of its group. Each
 //! partition therefore has a reserved topic, whose events contain the invitations of its groups. It
-//! replicates like any other, and a relay that stores such an entry also stores the invitation.
+//! replicates to every relay, and a relay that stores such an entry also stores the invitation.
 
 use hoska_wire::envelope::NONCE_LENGTH;
 use hoska_wire::frame::Refusal;

@@ -43,8 +43,15 @@ pub(crate) struct PeerRequest {
     pub topic: Topic,
 }
 
-/// Another home that this one is catching up with, and the request for a copy report that began that.
-pub(crate) type ArchiveSource = (Peer, PeerRequestId);
+/// Another holder of a partition, whose archive of invitations this relay may lack.
+#[derive(Clone, Copy)]
+pub(crate) struct ArchiveSource {
+    pub peer: Peer,
+    /// The request for a copy report that followed the last gap of the link.
+    pub request_id: PeerRequestId,
+    /// Whether it is a complete home, whose archive includes those of the other sources.
+    pub is_complete: bool,
+}
 
 /// A message with its destination.
 pub(crate) enum Message {
@@ -211,7 +218,7 @@ pub(crate) enum HolderInput {
         envelopes: Vec<Bytes>,
         has_stand_in: bool,
         is_repair: bool,
-        /// Unless this is empty, the receipt waits for the partition's invitations from one of them.
+        /// The receipt waits for the partition's invitations from a complete one, or from all.
         archive_sources: Vec<ArchiveSource>,
     },
     Replication(Peer, ReplicationFrame),
@@ -242,7 +249,8 @@ pub(crate) enum ReadJob {
         query: Query,
         is_complete: bool,
     },
-    Pull(PeerRequest, PullRequest),
+    /// With the most bytes of a page of events.
+    Pull(PeerRequest, PullRequest, u32),
     /// One step of the scrub, which also reads these damaged events again.
     Scrub(Vec<(Topic, EventId)>),
 }
@@ -252,7 +260,7 @@ impl ReadJob {
     pub fn get_requester(&self) -> Option<Requester> {
         match self {
             Self::Query { requester, .. } => Some(*requester),
-            Self::Pull(request, _) => Some((&request.peer.id).into()),
+            Self::Pull(request, ..) => Some((&request.peer.id).into()),
             Self::Scrub(_) => None,
         }
     }

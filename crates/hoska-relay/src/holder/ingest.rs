@@ -14,8 +14,8 @@ use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
-use crate::invitation_archive::{build_entry, is_archive_topic};
-use crate::message::{ArchiveSource, PeerRequest, RouterInput};
+use crate::invitation_archive::{build_entry, get_archive_topic, is_archive_topic};
+use crate::message::{ArchiveSource, Peer, PeerRequest, RouterInput};
 use crate::protocol::{PeerFrame, PeerRequestId, parse_publish};
 use crate::refusal::{FULL, OVERLOADED};
 use crate::storage::Result;
@@ -69,15 +69,20 @@ impl Ingest {
         self.copied_archives.remove(&id);
     }
 
-    fn lacks_archive(&mut self, publish: &Publish) -> bool {
-        let lacks_copy = |&(peer, request_id): &ArchiveSource| {
-            let copied = self.copied_archives.entry(peer.id).or_default();
-            if copied.0 < request_id {
-                *copied = (request_id, PartitionSet::default());
+    fn list_uncopied_sources(&mut self, publish: &Publish) -> Vec<Peer> {
+        let mut peers = Vec::new();
+        for source in &publish.archive_sources {
+            let copied = self.copied_archives.entry(source.peer.id).or_default();
+            if copied.0 < source.request_id {
+                *copied = (source.request_id, PartitionSet::default());
             }
-            !copied.1.contains(get_partition(&publish.request.topic))
-        };
-        !publish.archive_sources.is_empty() && publish.archive_sources.iter().all(lacks_copy)
+            if !copied.1.contains(get_partition(&publish.request.topic)) {
+                peers.push(source.peer);
+            } else if source.is_complete {
+                return Vec::new();
+            }
+        }
+        peers
     }
 
     /// Resumes the publishes that wait for `dependency`.
@@ -147,6 +152,7 @@ impl Holder {
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
             match self.stage_event(envelope, is_live)? {
+                Staging::New if publish.is_repair => self.archive_notice(envelope)?,
                 Staging::New => {}
                 Staging::Known => self.writer.renew_event(envelope, publish.is_repair)?,
                 _ if first_refusal.is_some() => {}
@@ -162,6 +168,18 @@ impl Holder {
         match first_refusal {
             Some(refusal) => self.respond_to_publish(publish.request, Err(refusal)),
             None => self.ingest.uncommitted.push(publish),
+        }
+        Ok(())
+    }
+
+    /// Archives `envelope` if it is an inbox event. A courier cannot tell which are invitations or links.
+    fn archive_notice(&mut self, envelope: &Envelope) -> Result<()> {
+        let topic = envelope.topic();
+        if matches!(envelope.header().seal, Seal::Inbox { .. })
+            && let Ok(entry) = build_entry(get_archive_topic(get_partition(&topic)), envelope)
+            && !self.is_redundant(&entry)?
+        {
+            self.stage_valid_event(&entry, false)?;
         }
         Ok(())
     }
@@ -202,8 +220,8 @@ impl Holder {
         }
         if !is_home {
             self.pull_control_history(topic)?;
-            self.pull_archive(self.list_linked_homes(&topic), get_partition(&topic))?;
         }
+        self.request_archive(&publish)?;
         if self.ingest.requested_ids.insert(dependency) {
             self.pull_events(
                 self.list_linked_homes(&topic),
@@ -240,14 +258,11 @@ impl Holder {
 
     pub(super) fn acknowledge_publishes(&mut self) -> Result<()> {
         for publish in std::mem::take(&mut self.ingest.uncommitted) {
-            if !self.ingest.lacks_archive(&publish) {
+            if !self.request_archive(&publish)? {
                 self.sign_receipt(&publish)?;
                 continue;
             }
-            // Without its invitation, a new member would never find the events.
             let partition = get_partition(&publish.request.topic);
-            let peers = publish.archive_sources.iter().map(|&(peer, _)| peer).collect();
-            self.pull_archive(peers, partition)?;
             if self.ingest.parked_cost < MAX_PARKED_COST {
                 self.ingest.parked_cost += publish.cost;
                 self.ingest.park_count += 1;
@@ -259,6 +274,14 @@ impl Holder {
         Ok(())
     }
 
+    /// Pulls the invitations that the receipt for `publish` waits for, and returns whether it waits.
+    /// Without its invitation, a new member would never find the events.
+    fn request_archive(&mut self, publish: &Publish) -> Result<bool> {
+        let peers = self.ingest.list_uncopied_sources(publish);
+        let is_waiting = !peers.is_empty();
+        self.pull_archive(peers, get_partition(&publish.request.topic)).map(|()| is_waiting)
+    }
+
     /// Signs the receipts that have waited for the archive of `partition`.
     pub(super) fn finish_archive_copy(
         &mut self,
@@ -267,9 +290,13 @@ impl Holder {
     ) -> Result<()> {
         self.ingest.copied_archives.entry(source).and_modify(|copied| copied.1.insert(partition));
         let keys = (partition, 0)..=(partition, u64::MAX);
-        for (_, publish) in Vec::from_iter(self.ingest.unsigned.extract_if(keys, |_, _| true)) {
-            self.ingest.parked_cost -= publish.cost;
-            self.sign_receipt(&publish)?;
+        for (key, publish) in Vec::from_iter(self.ingest.unsigned.extract_if(keys, |_, _| true)) {
+            if self.ingest.list_uncopied_sources(&publish).is_empty() {
+                self.ingest.parked_cost -= publish.cost;
+                self.sign_receipt(&publish)?;
+            } else {
+                self.ingest.unsigned.insert(key, publish);
+            }
         }
         Ok(())
     }

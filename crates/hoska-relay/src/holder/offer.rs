@@ -4,6 +4,7 @@
 //! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
 //! homes offer like any other relay, which is all that handover takes. While no home of a partition
 //! is reachable and has space, its stand-ins get offers too, so that each has what any relay of their side stores.
+//! The homes of a partition offer its archive of invitations to every relay.
 //!
 //! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
 //! that peer has copied. The peer's completeness follows from these reports.
@@ -14,6 +15,7 @@ use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Holder;
+use crate::invitation_archive::{get_archive_topic, is_archive_topic};
 use crate::message::{Peer, RouterInput};
 use crate::protocol::{
     CopyReport, Lane, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ScanProgress,
@@ -195,6 +197,10 @@ fn collect_partitions<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Part
 impl Holder {
     pub(super) fn queue_change(&mut self, change: Change, position: u64) {
         let partition = get_partition(&change.topic);
+        if is_archive_topic(&change.topic) && self.topology.is_home(&self.context.id, partition) {
+            let peers = self.peers.values_mut();
+            return peers.for_each(|offers| merge_change(&mut offers.changes, change, position));
+        }
         let active_stand_ins =
             self.active_stand_ins.iter().filter(|(_, set)| set.contains(partition));
         for id in
@@ -290,12 +296,19 @@ impl Holder {
         {
             let is_holder =
                 self.topology.is_home(id, partition) || stand_in_partitions.contains(partition);
-            if !is_holder || !self.progress.has_events(partition) {
+            let is_offered = is_holder || self.topology.is_home(&self.context.id, partition);
+            if !is_offered || !self.progress.has_events(partition) {
                 cursor = (partition + 1, FIRST_TOPIC);
                 continue;
             }
-            let (topics, next) =
-                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?;
+            let (topics, next) = if is_holder {
+                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?
+            } else {
+                let topic = get_archive_topic(partition);
+                let digest = self.writer.store().get_digest(topic, None)?;
+                let archive = (digest.count > 0).then_some((topic, digest));
+                (Vec::from_iter(archive), (partition + 1, FIRST_TOPIC))
+            };
             for (topic, digest) in topics {
                 let fingerprint = digest.to_fingerprint();
                 let horizon = self.writer.store().get_horizon(&topic)?;

@@ -4,7 +4,7 @@ use hoska_wire::RelayId;
 use hoska_wire::placement::{Partition, get_partition};
 
 use super::Holder;
-use super::offer::Offers;
+use crate::invitation_archive::is_archive_topic;
 use crate::storage::Result;
 use crate::store::Store;
 use crate::topology::{PartitionSet, iter_partitions};
@@ -56,13 +56,18 @@ impl Holder {
     fn count_under_replicated_partitions(&self) -> usize {
         let id = self.context.id;
         // A home's recent changes were published to the other homes too, so they do not count.
-        let unconfirmed: PartitionSet = (self.peers.values().flat_map(Offers::iter_unconfirmed))
-            .filter_map(|change| {
+        let mut unconfirmed = PartitionSet::default();
+        for (peer_id, offers) in &self.peers {
+            for change in offers.iter_unconfirmed() {
                 let partition = get_partition(&change.topic);
                 let is_recent = change.bucket.is_some() && self.topology.is_home(&id, partition);
-                (!is_recent).then_some(partition)
-            })
-            .collect();
+                let is_extra_copy =
+                    is_archive_topic(&change.topic) && !self.topology.is_home(peer_id, partition);
+                if !is_recent && !is_extra_copy {
+                    unconfirmed.insert(partition);
+                }
+            }
+        }
         let is_under_replicated = |&partition: &Partition| {
             let has_confirmed = |home: &RelayId| {
                 *home == id

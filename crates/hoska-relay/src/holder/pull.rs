@@ -128,6 +128,10 @@ impl Pull {
     /// Returns the valid, requested events of a page.
     fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
         let searched_count = searched_count.max(1).min(self.work.ids.len());
+        if matches!(self.purpose, Purpose::Offer(Lane::Scan(_))) {
+            let is_page_full = searched_count < self.work.ids.len();
+            self.work.max_id_count = is_page_full.then_some(2 * searched_count);
+        }
         let mut requested: HashSet<EventId> = self.work.ids.drain(..searched_count).collect();
         let envelopes = match parse_publish(&page.expand().unwrap_or_default()) {
             Ok((topic, envelopes)) if topic == self.topic => envelopes,
@@ -165,9 +169,14 @@ impl Holder {
     }
 
     pub(super) fn pull_archive(&mut self, peers: Vec<Peer>, partition: Partition) -> Result<()> {
+        let topic = get_archive_topic(partition);
         peers.into_iter().try_for_each(|peer| {
-            let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
-            self.try_start_pull(peer, get_archive_topic(partition), Purpose::Archive, work)
+            // Comparing an empty archive would only take a round trip.
+            let work = match self.writer.store().get_digest(topic, None)?.count {
+                0 => PullWork::for_listing(Bucket::LAST_CONTROL),
+                _ => PullWork::for_buckets(Bucket::LAST_CONTROL),
+            };
+            self.try_start_pull(peer, topic, Purpose::Archive, work)
         })
     }
 

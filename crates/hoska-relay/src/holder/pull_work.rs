@@ -13,6 +13,8 @@ use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
 use crate::storage::Result;
 use crate::store::{AgedId, Bucket, IdPage, Listing, Store, StoreTime, StoreWriter};
 
+const MIN_REQUESTED_IDS: usize = 64;
+
 /// Selects the events that a home copies although it has their tombstones.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ExpiryFilter {
@@ -35,6 +37,8 @@ impl ExpiryFilter {
 #[derive(Default)]
 pub(super) struct PullWork {
     pub ids: VecDeque<EventId>,
+    /// Limits a request to about the IDs that fit a page, which can be short in a scan.
+    pub max_id_count: Option<usize>,
     pub listing: Option<Listing>,
     pub buckets: VecDeque<(Bucket, Fingerprint)>,
     pub bucket_range: Option<[Bucket; 2]>,
@@ -55,6 +59,11 @@ impl PullWork {
         Self { bucket_range: Some([Bucket::FIRST, last]), ..Self::default() }
     }
 
+    /// Like [`Self::for_buckets`], without comparing them first.
+    pub fn for_listing(last: Bucket) -> Self {
+        Self { listing: Some(Listing { first: Bucket::FIRST, skip: 0, last }), ..Self::default() }
+    }
+
     pub fn for_offer(item: &OfferItem) -> Self {
         let Some(bucket) = item.bucket else {
             let first_expired_epoch = item.tombstones.map(|_| 0);
@@ -72,7 +81,9 @@ impl PullWork {
         filter: ExpiryFilter,
     ) -> Result<Option<PullRequest>> {
         if !self.ids.is_empty() {
-            let ids = self.ids.iter().take(MAX_REQUESTED_IDS).copied().collect();
+            let max_count = self.max_id_count.unwrap_or(MAX_REQUESTED_IDS);
+            let max_count = max_count.clamp(MIN_REQUESTED_IDS, MAX_REQUESTED_IDS);
+            let ids = self.ids.iter().take(max_count).copied().collect();
             return Ok(Some(PullRequest::Events(ids)));
         }
         if self.listing.is_none() {

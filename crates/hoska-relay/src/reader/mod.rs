@@ -4,7 +4,7 @@ mod page;
 
 use std::collections::BTreeSet;
 
-use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query, Range};
+use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Query, Range};
 use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, Topic, WrapHint, reconcile};
 
 use self::page::Page;
@@ -31,9 +31,9 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events
         }
-        ReadJob::Pull(PeerRequest { peer, request_id, topic }, pull) => {
+        ReadJob::Pull(PeerRequest { peer, request_id, topic }, pull, max_bytes) => {
             let mut reader = Reader::new(store, topic);
-            let result = Ok(reader.answer_pull(&pull)?);
+            let result = Ok(reader.answer_pull(&pull, max_bytes)?);
             let frame = PeerFrame::Replication(ReplicationFrame::Pulled { request_id, result });
             let (requester, cost) = ((&peer.id).into(), get_pull_cost(&pull));
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
@@ -97,7 +97,7 @@ impl<'a> Reader<'a> {
         })
     }
 
-    fn answer_pull(&mut self, request: &PullRequest) -> Result<PullResponse> {
+    fn answer_pull(&mut self, request: &PullRequest, max_bytes: u32) -> Result<PullResponse> {
         Ok(match *request {
             PullRequest::Buckets(bounds) => {
                 let digests =
@@ -117,7 +117,7 @@ impl<'a> Reader<'a> {
                 PullResponse::Tombstones(self.store.list_tombstones(&self.topic, range)?)
             }
             PullRequest::Events(ref ids) => {
-                let mut page = Page::new(None, MAX_PAGE_BYTES);
+                let mut page = Page::new(None, max_bytes);
                 let ids = Vec::from_iter(ids.iter().map(EventId::to_short));
                 let searched_count = self.fetch_events(&mut page, &ids)?;
                 PullResponse::Events { envelopes: page.into_batch(), searched_count }

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT, get_partition};
-use hoska_wire::{RelayId, Topic};
+use hoska_wire::RelayId;
+use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT, Partition};
 
 use super::Router;
 use crate::endpoint::Time;
@@ -74,6 +74,15 @@ impl Source {
         if !has_unread_range {
             self.verified = self.verified | self.current;
         }
+    }
+
+    /// Returns true if the report covers `partition`, whose homes offer its archive to every relay.
+    fn is_archive_copied(&self, partition: Partition, directory_version: u64) -> bool {
+        self.report.is_some_and(|CopyReport { scan, pending, .. }| {
+            scan.directory_version == directory_version
+                && partition < scan.next_partition
+                && !pending.contains(partition)
+        })
     }
 }
 
@@ -166,22 +175,47 @@ impl Router {
         self.is_completeness_stale = true;
     }
 
-    /// Lists the other homes of `topic` that are heard, if this home has caught up with none of them.
-    pub(super) fn list_archive_sources(&self, topic: &Topic, now: Time) -> Vec<ArchiveSource> {
-        let (partition, mut sources) = (get_partition(topic), Vec::new());
-        for id in self.topology.get_homes(partition).iter().filter(|id| self.is_heard(id, now)) {
-            if let Some(((peer, _), source)) =
-                self.find_peer(id).zip(self.completeness.sources.get(id))
-            {
-                if source.current.contains(partition)
-                    || !self.completeness.homes.contains(partition)
-                {
-                    return Vec::new();
-                }
-                sources.push((peer, source.request_id));
+    /// Lists the holders whose invitations a receipt for `partition` waits for.
+    pub(super) fn list_archive_sources(
+        &self,
+        partition: Partition,
+        now: Time,
+    ) -> Vec<ArchiveSource> {
+        if self.state.complete.contains(partition) {
+            return Vec::new();
+        }
+        let homes = self.topology.get_homes(partition);
+        let holders = self.routes[usize::from(partition)].iter_peers().map(|peer| peer.id);
+        let mut ids = Vec::from_iter(holders.filter(|id| self.is_heard(id, now)));
+        if ids.is_empty() {
+            // An unavailable home may never answer, so it is a source only if there is no other.
+            ids.extend(homes.iter().filter(|id| self.is_heard(id, now)));
+        }
+        let mut sources = Vec::new();
+        for id in ids {
+            let source = self.find_peer(&id).zip(self.completeness.sources.get(&id));
+            let Some(((peer, state), source)) = source else { continue };
+            let is_complete = state.complete.contains(partition);
+            let is_copied = source.current.contains(partition)
+                || (homes.contains(&id)
+                    && source.is_archive_copied(partition, self.topology.directory().version));
+            if !is_copied {
+                sources.push(ArchiveSource { peer, request_id: source.request_id, is_complete });
+            } else if is_complete {
+                return Vec::new();
             }
         }
         sources
+    }
+
+    /// Returns true while a starting relay lacks the link to a home that may have further invitations.
+    pub(super) fn awaits_home_links(&self, partition: Partition, now: Time) -> bool {
+        let homes = self.topology.get_homes(partition);
+        let is_linked = |id: &RelayId| *id == self.context.id || self.is_heard(id, now);
+        let is_complete = |id: &RelayId| {
+            self.find_peer(id).is_some_and(|(_, state)| state.complete.contains(partition))
+        };
+        self.is_starting && !homes.iter().all(is_linked) && !homes.iter().any(is_complete)
     }
 
     /// Tells the holder whether every other relay has this directory. A report shows that the

@@ -12,7 +12,7 @@ use super::Router;
 use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
 use crate::context::Confirmation;
-use crate::endpoint::{ConnectionKey, OutputState, Time, Traffic};
+use crate::endpoint::{ConnectionKey, OutputState, TICK_INTERVAL, Time, Traffic};
 use crate::message::{HolderInput, Message, Peer};
 use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
 use crate::refusal::OVERLOADED;
@@ -325,6 +325,35 @@ impl Router {
 
     pub(super) fn get_backlog_length(&self, peer: Peer) -> usize {
         self.find_output(peer).map_or(0, LinkOutput::get_backlog_length)
+    }
+
+    pub(super) fn get_replication_length(&self, peer: Peer) -> usize {
+        self.find_output(peer).map_or(0, LinkOutput::get_replication_length)
+    }
+
+    /// Returns how long the oldest backlog frame or a heartbeat for `peer` has waited for the link.
+    pub(super) fn get_write_delay(&self, peer: Peer, now: Time) -> Duration {
+        let link = peer.link.and_then(|connection| self.links.get(connection));
+        link.map_or(Duration::ZERO, |link| {
+            let heartbeat_time = link.last_sent + HEARTBEAT_INTERVAL + TICK_INTERVAL;
+            link.output.get_backlog_age(now).max(now.saturating_sub(heartbeat_time))
+        })
+    }
+
+    pub(super) fn get_priority_length(&self, peer: Peer) -> usize {
+        self.find_output(peer).map_or(0, LinkOutput::get_priority_length)
+    }
+
+    /// Queues `frame` ahead of the other backlog. The caller bounds [`Self::get_priority_length`].
+    pub(super) fn send_priority_page(&mut self, peer: Peer, frame: &PeerFrame) {
+        if let Some(connection) = peer.link
+            && let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing())
+        {
+            link.output.push_priority_page(encode_frame(frame));
+            if !std::mem::replace(&mut link.is_write_due, true) {
+                self.writable_links.push_back(connection);
+            }
+        }
     }
 
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {

@@ -19,6 +19,8 @@ const STANDING_QUEUE_AGE: Duration = Duration::from_millis(200);
 /// With a standing queue of this length or age, a link takes no publishes of any class.
 const MAX_LIVE_LENGTH: usize = 1 << 20;
 const MAX_LIVE_AGE: Duration = Duration::from_millis(500);
+/// Priority pages pass the events while they fit into this many bytes of unsent responses.
+const MAX_SHORT_PAGES_LENGTH: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct LinkOutput {
@@ -28,12 +30,16 @@ pub(super) struct LinkOutput {
     has_expedited_response: bool,
     /// Indexed by [`Traffic`].
     queues: [FrameQueue; 2],
+    /// The responses to pulls that receipts wait for. They precede all other backlog.
+    priority_pages: FrameQueue,
 }
 
 #[derive(Default)]
 struct FrameQueue {
     frames: VecDeque<QueuedFrame>,
     length: usize,
+    /// The part of `length` that answers queries.
+    answer_length: usize,
 }
 
 struct QueuedFrame {
@@ -45,6 +51,12 @@ struct QueuedFrame {
 }
 
 impl FrameQueue {
+    fn push_frame(&mut self, encoding: Bytes, request_id: Option<PeerRequestId>) {
+        self.length += encoding.len();
+        self.answer_length += request_id.map_or(0, |_| encoding.len());
+        self.frames.push_back(QueuedFrame { encoding, request_id, queued_at: None });
+    }
+
     fn get_age(&self, now: Time) -> Duration {
         now - self.frames.front().and_then(|frame| frame.queued_at).unwrap_or(now)
     }
@@ -58,6 +70,7 @@ impl LinkOutput {
     pub fn has_frames(&self, traffic: Traffic) -> bool {
         self.queues[traffic as usize].length > 0
             || (traffic == Traffic::Live && !self.responses.is_empty())
+            || (traffic == Traffic::Backlog && self.priority_pages.length > 0)
     }
 
     /// Returns true if an event would wait in a standing queue.
@@ -73,6 +86,15 @@ impl LinkOutput {
 
     pub fn get_backlog_length(&self) -> usize {
         self.queues[Traffic::Backlog as usize].length
+    }
+
+    /// Returns the length of the backlog that is no answer to a query.
+    pub fn get_replication_length(&self) -> usize {
+        self.get_backlog_length() - self.queues[Traffic::Backlog as usize].answer_length
+    }
+
+    pub fn get_backlog_age(&self, now: Time) -> Duration {
+        self.queues[Traffic::Backlog as usize].get_age(now)
     }
 
     pub fn is_backlog_full(&self, now: Time) -> bool {
@@ -106,10 +128,19 @@ impl LinkOutput {
                 return self.responses.extend_from_slice(encoding);
             }
         };
-        let queue = &mut self.queues[traffic as usize];
-        queue.length += encoding.len();
-        let encoding = encoding.clone();
-        queue.frames.push_back(QueuedFrame { encoding, request_id, queued_at: None });
+        self.queues[traffic as usize].push_frame(encoding.clone(), request_id);
+    }
+
+    /// The backlog's share of a slow uplink can be used up for seconds, so short pages do not need it.
+    pub fn push_priority_page(&mut self, encoding: Bytes) {
+        match self.responses.len() + encoding.len() <= MAX_SHORT_PAGES_LENGTH {
+            true => self.responses.extend_from_slice(&encoding),
+            false => self.priority_pages.push_frame(encoding, None),
+        }
+    }
+
+    pub fn get_priority_length(&self) -> usize {
+        self.priority_pages.length
     }
 
     pub fn take_expedited_responses(&mut self, buffer: &mut Vec<u8>) {
@@ -129,10 +160,14 @@ impl LinkOutput {
         if traffic == Traffic::Live {
             self.take_responses(buffer);
         }
-        let (queue, end) = (&mut self.queues[traffic as usize], buffer.len() + max_length);
-        while let Some(frame) = queue.frames.pop_front_if(|_| buffer.len() < end) {
-            queue.length -= frame.encoding.len();
-            buffer.extend_from_slice(&frame.encoding);
+        let end = buffer.len() + max_length;
+        let priority_pages = (traffic == Traffic::Backlog).then_some(&mut self.priority_pages);
+        for queue in priority_pages.into_iter().chain([&mut self.queues[traffic as usize]]) {
+            while let Some(frame) = queue.frames.pop_front_if(|_| buffer.len() < end) {
+                queue.length -= frame.encoding.len();
+                queue.answer_length -= frame.request_id.map_or(0, |_| frame.encoding.len());
+                buffer.extend_from_slice(&frame.encoding);
+            }
         }
     }
 
@@ -149,6 +184,7 @@ impl LinkOutput {
             let Some(request_id) = frame.request_id.filter(|_| is_expired) else { return true };
             request_ids.push(request_id);
             backlog.length -= frame.encoding.len();
+            backlog.answer_length -= frame.encoding.len();
             false
         });
         request_ids

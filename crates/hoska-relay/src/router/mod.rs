@@ -182,6 +182,7 @@ impl Router {
             }
             if is_readiness_stale {
                 self.report_readiness();
+                self.resume_deferred_publishes(now);
             }
             let Some(frame) = self.local_frames.pop_front() else { return };
             self.handle_frame(self.get_local_peer(), frame, now);

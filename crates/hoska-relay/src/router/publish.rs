@@ -128,7 +128,7 @@ impl Router {
             let (request_id, envelopes) = (self.allocate_request_id(), request.envelopes.clone());
             let frame = PeerFrame::Publish {
                 request_id,
-                topic,
+                topic: get_archive_topic(partition),
                 class,
                 envelopes,
                 has_stand_in: false,
@@ -199,10 +199,7 @@ impl Router {
         let is_expired = now >= publish.started_at + PUBLISH_TIMEOUT;
         if !publish.has_outcome {
             let stored_ids = publish.list_stored_ids();
-            if !is_expired
-                && stored_ids.is_empty()
-                && !self.awaits_first_home(&publish.request, now)
-            {
+            if !is_expired && stored_ids.is_empty() {
                 self.forward_publish(request_id, &mut publish, now);
             }
             if is_expired || !stored_ids.is_empty() || self.cannot_be_saved(&publish, now) {
@@ -222,15 +219,6 @@ impl Router {
         if !is_expired && (!publish.has_outcome || publish.attempts.iter().any(may_follow)) {
             self.publishes.pending.insert(request_id, publish);
         }
-    }
-
-    /// Returns true while a starting home has no other from which to copy the partition's invitations.
-    fn awaits_first_home(&self, request: &DevicePublish, now: Time) -> bool {
-        let homes = self.topology.get_homes(request.partition);
-        self.is_starting
-            && homes.len() > 1
-            && homes.contains(&self.context.id)
-            && !homes.iter().any(|id| self.is_heard(id, now))
     }
 
     fn forward_publish(

@@ -1,37 +1,83 @@
 //! Serves the pulls of each peer as fast as its link takes their pages.
 //!
 //! A refusal would end a pull, and a retry would repeat its work. So requests wait here instead.
+//!
+//! Nothing passes a page that is being written, and answers queue behind pages. So a scan has a window
+//! that follows the rate of its link.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hoska_wire::query::MAX_PAGE_BYTES;
 
 use super::Router;
 use super::link_output::MAX_BACKLOG_LENGTH;
 use crate::cost::get_pull_cost;
 use crate::endpoint::Time;
+use crate::invitation_archive::is_archive_topic;
 use crate::message::{Message, Peer, PeerRequest, ReadJob};
-use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
+use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::refusal::OVERLOADED;
 
 /// Above the number of pulls that a relay runs with one peer.
 const MAX_QUEUED_PULLS: usize = 1024;
+const MIN_SCAN_PAGE_BYTES: u32 = 32 << 10;
+/// The unsent pages of a scan.
+const SCAN_WINDOW_PAGE_COUNT: usize = 4;
+/// The pages of a scan shrink while output waits longer than this, and grow while none waits.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct PullQueue {
-    /// The requests of scans are in the second queue.
-    queues: [VecDeque<(PeerRequest, PullRequest)>; 2],
+    /// Indexed by [`PullPriority`].
+    queues: [VecDeque<(PeerRequest, PullRequest)>; 3],
+    /// The requests of [`PullPriority::Archive`] that the readers have.
+    archive_request_ids: BTreeSet<PeerRequestId>,
     /// The cost of the requests that the readers have.
-    pub read_cost: usize,
+    read_cost: usize,
+    /// How many times the pages of a scan have doubled from [`MIN_SCAN_PAGE_BYTES`].
+    page_exponent: u32,
+    /// Whether a scan has requested events since the last tick.
+    has_scan_page: bool,
+}
+
+impl PullQueue {
+    fn get_scan_page_bytes(&self) -> u32 {
+        MIN_SCAN_PAGE_BYTES << self.page_exponent
+    }
+
+    fn adapt_scan_pages(&mut self, write_delay: Duration) {
+        let has_scan_page = std::mem::take(&mut self.has_scan_page);
+        if write_delay > MAX_WRITE_DELAY {
+            self.page_exponent = self.page_exponent.saturating_sub(1);
+        } else if has_scan_page && write_delay.is_zero() {
+            self.page_exponent += u32::from(self.get_scan_page_bytes() < MAX_PAGE_BYTES);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum PullPriority {
+    /// Receipts wait for it, so it does not wait for the link's other backlog.
+    Archive,
+    Normal,
+    Scan,
 }
 
 impl Router {
     pub(super) fn serve_pull(
         &mut self,
-        request @ PeerRequest { peer, request_id, .. }: PeerRequest,
+        request @ PeerRequest { peer, request_id, topic }: PeerRequest,
         pull: PullRequest,
         is_scan: bool,
         now: Time,
     ) {
-        let queue = &mut self.serving.pulls.entry(peer).or_default().queues[usize::from(is_scan)];
+        let priority = match (is_scan, is_archive_topic(&topic)) {
+            (true, _) => PullPriority::Scan,
+            (false, true) => PullPriority::Archive,
+            (false, false) => PullPriority::Normal,
+        };
+        let queue = &mut self.serving.pulls.entry(peer).or_default().queues[priority as usize];
         if queue.len() < MAX_QUEUED_PULLS && pull.is_within_limits() {
             queue.push_back((request, pull));
             self.advance_pulls(peer, now);
@@ -43,23 +89,59 @@ impl Router {
 
     pub(super) fn advance_all_pulls(&mut self, now: Time) {
         for peer in Vec::from_iter(self.serving.pulls.keys().copied()) {
+            let write_delay = self.get_write_delay(peer, now);
+            self.serving.pulls.entry(peer).and_modify(|pulls| pulls.adapt_scan_pages(write_delay));
             self.advance_pulls(peer, now);
         }
     }
 
     /// Starts the reads for which the link to `peer` has room.
     pub(super) fn advance_pulls(&mut self, peer: Peer, now: Time) {
-        let backlog_length = self.get_backlog_length(peer);
-        while !self.is_congested(peer, now)
-            && self.serving.reads.can_admit((&peer.id).into())
+        for priority in [PullPriority::Archive, PullPriority::Normal, PullPriority::Scan] {
+            self.start_pull_reads(peer, priority, now);
+        }
+    }
+
+    /// Sends the response `frame` to the pull `request_id`, whose read had `cost`.
+    pub(super) fn finish_pull_read(
+        &mut self,
+        peer: Peer,
+        request_id: PeerRequestId,
+        frame: PeerFrame,
+        cost: usize,
+    ) {
+        let Some(pulls) = self.serving.pulls.get_mut(&peer) else { return };
+        pulls.read_cost -= cost;
+        match pulls.archive_request_ids.remove(&request_id) {
+            true => self.send_priority_page(peer, &frame),
+            false => self.send_frame(peer, frame),
+        }
+    }
+
+    fn start_pull_reads(&mut self, peer: Peer, priority: PullPriority, now: Time) {
+        let is_archive = matches!(priority, PullPriority::Archive);
+        if !is_archive && self.is_congested(peer, now) {
+            return;
+        }
+        let queued_length = self.get_priority_length(peer)
+            + if is_archive { 0 } else { self.get_backlog_length(peer) };
+        let (is_scan, page_length) =
+            (matches!(priority, PullPriority::Scan), self.get_replication_length(peer));
+        while self.serving.reads.can_admit((&peer.id).into())
             && let Some(pulls) = self.serving.pulls.get_mut(&peer)
-            && backlog_length + pulls.read_cost < MAX_BACKLOG_LENGTH
-            && let Some((request, pull)) = pulls.queues.iter_mut().find_map(VecDeque::pop_front)
+            && queued_length + pulls.read_cost < MAX_BACKLOG_LENGTH
+            && let max_bytes = if is_scan { pulls.get_scan_page_bytes() } else { MAX_PAGE_BYTES }
+            && (!is_scan
+                || page_length / max_bytes as usize + pulls.read_cost / (MAX_PAGE_BYTES as usize)
+                    < SCAN_WINDOW_PAGE_COUNT)
+            && let Some((request, pull)) = pulls.queues[priority as usize].pop_front()
         {
+            pulls.archive_request_ids.extend(is_archive.then_some(request.request_id));
+            pulls.has_scan_page |= is_scan && matches!(pull, PullRequest::Events(_));
             let cost = get_pull_cost(&pull);
             pulls.read_cost += cost;
             self.serving.reads.add((&peer.id).into(), cost);
-            self.messages.push(Message::Reader(ReadJob::Pull(request, pull)));
+            self.messages.push(Message::Reader(ReadJob::Pull(request, pull, max_bytes)));
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use bytes::Bytes;
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
@@ -16,7 +17,7 @@ use super::pull_queue::PullQueue;
 use crate::cost::{get_publish_cost, get_query_cost};
 use crate::endpoint::Time;
 use crate::message::{HolderInput, Message, Peer, PeerRequest, ReadJob};
-use crate::protocol::PeerFrame;
+use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::refusal::OVERLOADED;
 use crate::shares::{Requester, Shares};
 
@@ -27,8 +28,18 @@ const MAX_READ_COST: usize = 64 << 20;
 pub(super) struct Serving {
     topics: HashMap<Topic, ServedTopic>,
     admission: Admission<HOLDER_CAPACITY>,
+    /// See [`Router::awaits_home_links`]. They count toward `admission`.
+    deferred_publishes: Vec<AdmittedPublish>,
     pub reads: Shares<MAX_READ_COST>,
     pub pulls: BTreeMap<Peer, PullQueue>,
+}
+
+#[derive(Debug)]
+struct AdmittedPublish {
+    request: PeerRequest,
+    envelopes: Vec<Bytes>,
+    has_stand_in: bool,
+    is_repair: bool,
 }
 
 #[derive(Debug, Default)]
@@ -136,19 +147,35 @@ impl Router {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
-                    return self.send_to_holder(HolderInput::Publish {
-                        request,
-                        envelopes,
-                        has_stand_in,
-                        is_repair,
-                        archive_sources: self.list_archive_sources(&topic, now),
-                    });
+                    let publish = AdmittedPublish { request, envelopes, has_stand_in, is_repair };
+                    return self.pass_publish_to_holder(publish, now);
                 }
                 OVERLOADED
             }
             Err(error) => Refusal::Invalid(error.to_string()),
         };
         self.send_frame(peer, PeerFrame::Published { request_id, result: Err(refusal) });
+    }
+
+    fn pass_publish_to_holder(&mut self, publish: AdmittedPublish, now: Time) {
+        let partition = get_partition(&publish.request.topic);
+        if self.awaits_home_links(partition, now) {
+            return self.serving.deferred_publishes.push(publish);
+        }
+        let AdmittedPublish { request, envelopes, has_stand_in, is_repair } = publish;
+        self.send_to_holder(HolderInput::Publish {
+            request,
+            envelopes,
+            has_stand_in,
+            is_repair,
+            archive_sources: self.list_archive_sources(partition, now),
+        });
+    }
+
+    pub(super) fn resume_deferred_publishes(&mut self, now: Time) {
+        for publish in std::mem::take(&mut self.serving.deferred_publishes) {
+            self.pass_publish_to_holder(publish, now);
+        }
     }
 
     pub(super) fn serve_query(
@@ -183,12 +210,12 @@ impl Router {
         {
             *result = Err(OVERLOADED);
         }
-        if let (PeerFrame::Replication(_), Some(pulls)) =
-            (&frame, self.serving.pulls.get_mut(&peer))
-        {
-            pulls.read_cost -= cost;
+        match frame {
+            PeerFrame::Replication(ReplicationFrame::Pulled { request_id, .. }) => {
+                self.finish_pull_read(peer, request_id, frame, cost)
+            }
+            _ => self.send_frame(peer, frame),
         }
-        self.send_frame(peer, frame);
         self.advance_pulls(peer, now);
     }
 

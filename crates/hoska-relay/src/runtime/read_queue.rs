@@ -102,7 +102,7 @@ mod tests {
         let send_job = |seed| {
             let peer = Peer { id: PublicKey([seed; 32]), link: None };
             let request = PeerRequest { peer, request_id: 0, topic: Topic([0; 32]) };
-            queue.send(ReadJob::Pull(request, PullRequest::Events(Vec::new())));
+            queue.send(ReadJob::Pull(request, PullRequest::Events(Vec::new()), 0));
         };
         let start_job = || queue.state.lock().start_job().and_then(|job| job.get_requester());
         (0..100).for_each(|_| send_job(1));

@@ -61,6 +61,21 @@ fn empty_disk_behind_slow_links_is_ready_only_with_every_event() {
 }
 
 #[test]
+fn empty_disk_behind_a_slow_link_signs_during_its_copy() {
+    let mut cluster = Cluster::start(2);
+    save_files(&mut cluster);
+    let group = cluster.create_group(1000);
+    cluster.link_capacity = Some(5 * SLOW_LINK_CAPACITY);
+    cluster.restart_with_storage(0, MemoryStorage::default());
+    cluster.run_seconds(2);
+    cluster.save_events(1, &group.control_events);
+    for _ in 0..10 {
+        cluster.save_events(1, &[group.create_event(Class::Urgent, 100)]);
+    }
+    assert!(!cluster.get_status(0).is_ready);
+}
+
+#[test]
 fn empty_disks_wait_for_the_relay_whose_copying_was_interrupted() {
     let mut cluster = Cluster::start(3);
     let event_count = save_files(&mut cluster);

@@ -1,6 +1,7 @@
 //! Invitations are saved by the holders of their group, and delivered by those of their inbox.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hoska_relay::storage::MemoryStorage;
 use hoska_wire::frame::{Holder, Refusal};
@@ -118,14 +119,7 @@ fn home_that_is_catching_up_signs_only_with_the_invitation() {
     cluster.nodes[homes[1]].is_backlog_paused = true;
     cluster.restart_relay(homes[0]);
     cluster.run_seconds(3);
-    let sender = cluster.connect_device(homes[1]);
-    let request = cluster.devices[sender].send_publish(&[group.create_message()]);
-    cluster.run_steps(50);
-    let id = cluster.get_id(homes[0]);
-    assert!(!cluster.devices[sender].outcomes[request].receipts.contains(&id));
-    cluster.nodes[homes[1]].is_backlog_paused = false;
-    assert!(cluster.wait_for_outcome(sender, request).receipts.contains(&id));
-    check_survival(&mut cluster, homes[0], &invitation);
+    check_first_receipt((cluster, group, invitation), [homes[1], homes[0]], |_| {});
 }
 
 #[test]
@@ -158,12 +152,130 @@ fn stand_in_that_reaches_no_home_obtains_the_invitation() {
     check_survival_without_homes(cluster, &group, &invitation);
 }
 
-/// See the README's known issues.
 #[test]
-#[should_panic(expected = "the invitation is lost")]
 fn stand_in_that_was_down_and_reaches_no_home_obtains_the_invitation() {
     let (cluster, group, invitation, _) = start_with_uninvolved_stand_in();
     check_survival_without_homes(cluster, &group, &invitation);
+}
+
+/// The other stand-in is its only source.
+#[test]
+fn stand_in_that_returns_after_the_homes_have_failed_signs_only_with_the_invitation() {
+    let (mut cluster, group, invitation, ranking) = save_invitation_without(8, &[3]);
+    ranking[..3].iter().for_each(|&index| cluster.kill_relay(index));
+    cluster.restart_relay(ranking[3]);
+    check_survival_without_homes(cluster, &group, &invitation);
+}
+
+#[test]
+fn home_that_hears_only_stand_ins_signs_only_with_the_invitation() {
+    let (mut cluster, group, invitation, ranking) = save_invitation_without(8, &[0]);
+    ranking[1..3].iter().for_each(|&index| cluster.kill_relay(index));
+    cluster.restart_relay(ranking[0]);
+    cluster.run_seconds(3);
+    assert!(cluster.save_events(ranking[0], &[group.create_message()]).contains(&ranking[0]));
+    check_survival(&mut cluster, ranking[0], &invitation);
+}
+
+#[test]
+fn added_relay_obtains_the_invitations_of_partitions_that_it_is_no_home_to() {
+    let (mut cluster, group, invitation, _) = save_invitation_without(6, &[]);
+    let limits = cluster.nodes[0].options.limits.clone();
+    cluster.add_relays(7, limits);
+    cluster.run_seconds(10);
+    let homes = [group.topic, invitation.topic()].map(|it| cluster.rank_relays(it)[..3].to_vec());
+    let survivor = (6..13).find(|index| !homes.concat().contains(index)).unwrap();
+    check_survival(&mut cluster, survivor, &invitation);
+}
+
+#[test]
+fn invitation_that_a_courier_has_uploaded_survives_with_a_home_of_its_group() {
+    let mut cluster = Cluster::start(6);
+    let group = cluster.create_group(1);
+    let (invitation, courier) = (build_invitation(&cluster, &group), cluster.connect_device(0));
+    cluster.devices[courier].is_repairing = true;
+    let request = cluster.devices[courier].send_publish(std::slice::from_ref(&invitation));
+    assert!(cluster.wait_for_outcome(courier, request).is_saved());
+    // The homes of the inbox offer their changes once per second.
+    cluster.run_seconds(2);
+    let signers = cluster.save_events(0, &[group.create_message()]);
+    check_survival(&mut cluster, *signers.first().unwrap(), &invitation);
+}
+
+/// Saves an invitation while the relays at `ranks` of its group's ranking are down, and returns that ranking too.
+fn save_invitation_without(
+    relay_count: usize,
+    ranks: &[usize],
+) -> (Cluster, Group, Envelope, Vec<RelayIndex>) {
+    let mut cluster = Cluster::start(relay_count);
+    let group = cluster.create_group(1);
+    let ranking = cluster.rank_relays(group.topic);
+    ranks.iter().for_each(|&rank| cluster.kill_relay(ranking[rank]));
+    let invitation = save_invitation(&mut cluster, ranking[2], &group);
+    (cluster, group, invitation, ranking)
+}
+
+/// Publishes a message through `edge`, and calls `release` after 0.8 s. All other disks are lost as
+/// soon as `signer` has signed.
+fn check_first_receipt(
+    (mut cluster, group, invitation): (Cluster, Group, Envelope),
+    [edge, signer]: [RelayIndex; 2],
+    release: impl FnOnce(&mut Cluster),
+) {
+    let (sender, id) = (cluster.connect_device(edge), cluster.get_id(signer));
+    let request = cluster.devices[sender].send_publish(&[group.create_message()]);
+    let is_signed = |it: &Cluster| it.devices[sender].outcomes[request].receipts.contains(&id);
+    let release_time = cluster.now + Duration::from_millis(800);
+    cluster.wait_until("the release", |it| is_signed(it) || it.now >= release_time);
+    release(&mut cluster);
+    cluster.wait_until("the relay has signed", is_signed);
+    cluster.kill_relay(signer);
+    cluster.restart_relay(signer);
+    check_survival(&mut cluster, signer, &invitation);
+}
+
+#[test]
+fn starting_home_signs_a_publish_of_its_own_device_only_with_the_invitation() {
+    check_starting_home(0);
+}
+
+#[test]
+fn starting_home_signs_a_publish_of_another_edge_only_with_the_invitation() {
+    check_starting_home(3);
+}
+
+/// Restarts a home whose first link is to a relay that is no home, and whose scan is slow.
+fn check_starting_home(edge_rank: usize) {
+    let (mut cluster, group, invitation, ranking) = save_invitation_without(6, &[0]);
+    cluster.isolate_relays(&ranking[..1]);
+    cluster.cuts.retain(|&(from, to)| from != ranking[3] && to != ranking[3]);
+    cluster.nodes[ranking[3]].is_backlog_paused = true;
+    cluster.restart_relay(ranking[0]);
+    cluster.run_steps(35);
+    let indexes = [ranking[edge_rank], ranking[0]];
+    check_first_receipt((cluster, group, invitation), indexes, |cluster| cluster.cuts.clear());
+}
+
+#[test]
+fn home_that_has_caught_up_with_another_stale_home_signs_only_with_the_invitation() {
+    let (mut cluster, group, invitation, ranking) = save_invitation_without(6, &[0, 1]);
+    ranking[2..].iter().for_each(|&index| cluster.nodes[index].is_backlog_paused = true);
+    ranking[..2].iter().for_each(|&index| cluster.restart_relay(index));
+    cluster.run_seconds(3);
+    check_first_receipt((cluster, group, invitation), [ranking[2], ranking[0]], |cluster| {
+        cluster.nodes.iter_mut().for_each(|node| node.is_backlog_paused = false);
+    });
+}
+
+/// See the README's known issues.
+#[test]
+#[should_panic(expected = "the invitation is lost")]
+fn relay_that_hears_no_other_signs_only_with_the_invitation() {
+    let (mut cluster, group, invitation, ranking) = save_invitation_without(6, &[0]);
+    cluster.isolate_relays(&ranking[..1]);
+    cluster.restart_relay(ranking[0]);
+    cluster.run_seconds(3);
+    check_first_receipt((cluster, group, invitation), [ranking[0]; 2], |it| it.cuts.clear());
 }
 
 fn check_survival_without_homes(mut cluster: Cluster, group: &Group, invitation: &Envelope) {
