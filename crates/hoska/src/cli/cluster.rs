@@ -152,7 +152,7 @@ impl StatusCommand {
     }
 }
 
-/// Names the remedy for the relays of `reports` whose directory is older than that of `network`.
+/// Names the remedy for the relays of `reports` whose directory differs from that of `network`.
 fn note_other_directories(
     network: &Network,
     reports: &[RelayReport],
@@ -160,16 +160,18 @@ fn note_other_directories(
 ) -> Result<(), Error> {
     let newest = network.verify_directory().map_err(Error::invalid_argument)?;
     let version = newest.version;
-    let outdated = reports.iter().filter(|report| {
-        report.status.as_ref().is_some_and(|status| status.directory_version < version)
-    });
-    let requests = outdated.clone().map(|report| admin::get_directory(network, &report.entry));
+    let responders = reports.iter().filter_map(|report| Some((report, report.status.as_ref()?)));
+    let requests = responders.clone().map(|(it, _)| admin::get_directory(network, &it.entry));
     let mut needs_publish = false;
-    for (report, signed) in outdated.zip(build_runtime()?.block_on(join_all(requests))) {
+    for ((report, status), signed) in responders.zip(build_runtime()?.block_on(join_all(requests)))
+    {
         let directory =
             signed.as_ref().ok().and_then(|signed| signed.verify(&network.operator_key).ok());
-        if directory.is_none_or(|directory| newest.may_descend_from(directory)) {
-            needs_publish = true;
+        let is_related = |other| {
+            newest == other || newest.may_descend_from(other) || other.may_descend_from(newest)
+        };
+        if directory.is_none_or(is_related) {
+            needs_publish |= status.directory_version < version;
         } else {
             output.print_note(format!(
                 "The relay at {} has changes that directory version {version} lacks, so one of the two is from an outdated copy of the operator's files. See the runbook.",

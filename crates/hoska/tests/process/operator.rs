@@ -188,14 +188,18 @@ fn concurrent_revocations_all_take_effect_and_a_mistyped_id_is_refused() {
     assert_eq!(revoked["directory_version"], 8);
 }
 
+fn copy_operator_files(root: &Path, backup: &Path) {
+    fs::create_dir(backup).unwrap();
+    for name in ["operator.key", "directory.json", "network.json"] {
+        fs::copy(root.join(name), backup.join(name)).unwrap();
+    }
+}
+
 #[test]
 fn directory_from_an_outdated_backup_is_refused_until_a_relay_supplies_the_current_one() {
     let fixture = Fixture::start(2);
     let (root, backup) = (fixture.get_path("network"), fixture.get_path("backup"));
-    fs::create_dir(&backup).unwrap();
-    for name in ["operator.key", "directory.json", "network.json"] {
-        fs::copy(root.join(name), backup.join(name)).unwrap();
-    }
+    copy_operator_files(&root, &backup);
     issue_credential(&root, "guest");
     run_operator_command(&root, &["network", "revoke-credential", "guest"]);
     run_operator_command(&root, &["network", "publish"]);
@@ -217,6 +221,32 @@ fn directory_from_an_outdated_backup_is_refused_until_a_relay_supplies_the_curre
     });
     run_operator_command(&backup, &["network", "set-retention", "--days=30"]);
     run_operator_command(&backup, &["network", "publish"]);
+}
+
+#[test]
+fn status_names_the_relays_whose_directory_has_diverged() {
+    let fixture = Fixture::start(2);
+    let (root, backup) = (fixture.get_path("network"), fixture.get_path("backup"));
+    copy_operator_files(&root, &backup);
+    let read_notes = |path: &Path| {
+        run_command(path, &["cluster", "status", "--data-dir", format_path(path)]).stderr
+    };
+    run_operator_command(&backup, &["network", "set-retention", "--days=30"]);
+    let notes = read_notes(&backup);
+    assert!(notes.contains("hoska network publish") && !notes.contains("has changes"), "{notes}");
+
+    run_operator_command(&root, &["network", "set-retention", "--days=60"]);
+    run_operator_command(&root, &["network", "publish"]);
+    assert_eq!(read_notes(&root), "");
+    for version in [2, 3] {
+        let notes = read_notes(&backup);
+        for relay in &fixture.cluster.operator.directory().relays {
+            let expected =
+                format!("{} has changes that directory version {version}", relay.address);
+            assert!(notes.contains(&expected) && !notes.contains("network publish"), "{notes}");
+        }
+        run_operator_command(&backup, &["network", "set-retention", "--days=31"]);
+    }
 }
 
 #[test]
