@@ -395,6 +395,26 @@ fn steady_imports_do_not_keep_a_group_unconfirmed() {
 }
 
 #[test]
+fn long_import_ends_while_the_homes_and_two_stand_ins_are_full() {
+    let (mut world, mut history) = (World::new(7), History::new(1, 0));
+    let ranking = world.rank_holders(history.topic);
+    for indexes in [&ranking[..3], &ranking[3..5]] {
+        history.add_messages(1);
+        let sender = world.add_sender(&history);
+        world.set_offline(sender, true);
+        indexes.iter().for_each(|&index| world.relays[index].storage.set_capacity(Some(0)));
+        world.run_for(Duration::from_secs(2));
+    }
+    history.add_messages(70_000);
+    let courier = world.add_device(LinkProfile::FAST, &[]);
+    world.get_replica(courier).store_events(&history.events);
+    world.get_replica(courier).set_topic(history.topic, TopicMode::Carried);
+    world.run_until(12 * PROMISE, |world| {
+        !world.devices[courier].replica.topics.contains_key(&history.topic)
+    });
+}
+
+#[test]
 fn import_is_uploaded_during_steady_own_sends() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let member = world.add_sender(&history);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Range};
 use hoska_wire::reconcile::{MAX_SUBRANGES, select_digests, sum_digests};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint, Topic};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId, Topic};
 use rand::seq::SliceRandom;
 
 use super::plan::RoundRequest;
@@ -273,14 +273,14 @@ fn has_uploadable_event(
     replica: &mut impl Replica,
     (topic, class, epoch): (Topic, Class, Epoch),
     ids: Option<&[EventId]>,
-    saved_ids: &BTreeSet<EventId>,
+    saved_ids: &BTreeSet<ShortId>,
 ) -> Result<bool, Error> {
     let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
     for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
         for (&id, presence) in ids.iter().zip(replica.list_presences(ids)?) {
             // An event whose content the user has deleted is settled too.
             if matches!(presence, Presence::Settled | Presence::HeldImport)
-                && !saved_ids.contains(&id)
+                && !saved_ids.contains(&id.to_short())
                 && !replica.load_envelopes(&[id])?.is_empty()
             {
                 return Ok(true);

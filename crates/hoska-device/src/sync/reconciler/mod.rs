@@ -226,13 +226,12 @@ impl Reconciler {
 
     /// Stops offering `ids`, which have two receipts, and advances the rounds that end the import.
     pub fn record_saved_imports(&mut self, topic: Topic, ids: Vec<EventId>, now: Time) {
-        const MAX_SAVED_ID_COUNT: usize = 1 << 16;
         let Some(state) = self.topics.get_mut(&topic).filter(|state| state.interest.has_imports)
         else {
             return;
         };
         let previous_count = state.saved_ids.len();
-        state.saved_ids.extend(ids.into_iter().take(MAX_SAVED_ID_COUNT - previous_count));
+        state.saved_ids.extend(ids.iter().map(EventId::to_short));
         if state.saved_ids.len() > previous_count {
             state.classes.iter_mut().for_each(|class| class.plan.expedite_uploads(now));
             self.wake_topic(topic);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hoska_wire::query::Range;
 use hoska_wire::reconcile::{select_digests, sum_digests};
-use hoska_wire::{Class, Epoch, EventId, Fingerprint};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId};
 use rand::rngs::StdRng;
 
 use super::plan::{Plan, RoundRequest};
@@ -150,7 +150,8 @@ pub(super) struct TopicState {
     pub repetition_time: Time,
     repetition_count: u32,
     /// While the topic has imports, the uploaded events with two receipts. A full holder never gets them.
-    pub saved_ids: BTreeSet<EventId>,
+    /// Each is an event of the store, whose size bounds this set.
+    pub saved_ids: BTreeSet<ShortId>,
 }
 
 impl Index<Class> for TopicState {
