@@ -15,13 +15,15 @@ A dependency that a holder names, that an own batch really has, and that the dev
 
 Letting holders store a message below the horizon without its parent would need no other member. But the receipt would then not cover what an entitled recipient needs, and a holder cannot tell whether the publisher still has the parent.
 
-That left the reply waiting until a member with the top of the thread was connected at the same time. With retention, a device now requests the parent of each opaque message at once, without waiting for it.
-Relays keep a thread as long as any reply to it, so whoever gets a message gets its thread too. The cost is the download of ciphertext that the user cannot read, so networks without retention are spared.
+That left the reply waiting until a member with the top of the thread was connected at the same time. A device now requests the parent of each opaque message at once, without waiting for it.
+Relays keep a thread as long as any reply to it, so whoever gets a message gets its thread too. The cost is the download of ciphertext that the user cannot read.
 The test is `reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread`.
+
+Sparing networks without retention left the bug for threads from before retention was set, and for [stand-ins](bug-reply-waits-without-a-home.md). Every network now pays that cost, and a migration
+requests the parents of the stored opaque messages. The tests are `reply_is_saved_although_its_thread_arrived_before_retention_was_set` and `operator/upgraded_joiner_lacks_the_top_of_a_thread`.
 
 ## What remains
 
-A device that got the opaque message before retention was set, or with an earlier release, still depends on another member. Its reply shows the refusal, and the homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
-The expected failure is `reply_is_saved_although_its_thread_arrived_before_retention_was_set`.
+If the thread has expired before the device's upgrade, only members have its top. The reply shows the refusal until one connects, and the homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
 
 Test: `reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered`.

@@ -320,7 +320,8 @@ impl Engine {
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
-        if engine.migration == Migration::Opening {
+        let is_migrating = engine.migration == Migration::Opening;
+        if is_migrating {
             engine.is_spilling = false;
             engine.replay_records()?;
         }
@@ -331,6 +332,9 @@ impl Engine {
             transaction.load_upload_number()?;
             transaction.queue_migrated_files()?;
             transaction.mark_migrated_urgent_messages()?;
+            if is_migrating {
+                transaction.request_migrated_threads()?;
+            }
             transaction.load_blocked_groups()?;
             transaction.repeat_all_grant_lookups()?;
             transaction.load_recovery_inbox()?;

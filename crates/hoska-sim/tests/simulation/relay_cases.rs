@@ -241,6 +241,17 @@ fn only_home_delivers_a_reply_although_no_member_can_restore_the_key_of_its_pare
 
 #[test]
 fn stand_ins_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
+    check_joiners_reply_without_homes(&[]);
+}
+
+/// Expected failure: the known issue K78.
+#[test]
+#[should_panic(expected = "the reply is not saved")]
+fn stand_ins_save_a_joiners_reply_although_no_other_member_is_connected() {
+    check_joiners_reply_without_homes(&[0, 1]);
+}
+
+fn check_joiners_reply_without_homes(offline_devices: &[usize]) {
     let setup = hoska_sim::scenario::Setup { relay_count: 5, ..Default::default() };
     let mut run = Run::start_with(&setup, 3, 2);
     let first = run.send(0);
@@ -249,11 +260,16 @@ fn stand_ins_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
     run.grant(0, 2);
     let third = run.reply(0, second);
     run.wait_until(|run| run.is_applied(2, third));
+    if !offline_devices.is_empty() {
+        run.set_offline(offline_devices, true);
+        run.wait(1000);
+    }
     for home in run.rank_relays(0).into_iter().take(3) {
         run.apply(Step::Pause(Relay(home)));
     }
     run.wait(10_000);
     let reply = run.reply(2, third);
-    run.wait_until(|run| run.get_operation_state(reply) == OperationState::Saved);
+    run.wait(10_000);
+    assert_eq!(run.get_operation_state(reply), OperationState::Saved, "the reply is not saved");
     run.finish();
 }

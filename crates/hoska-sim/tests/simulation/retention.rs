@@ -124,9 +124,7 @@ fn reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread
     check_reply_without_members(true);
 }
 
-/// Expected failure: the known issue N8.
 #[test]
-#[should_panic(expected = "the reply is not saved")]
 fn reply_is_saved_although_its_thread_arrived_before_retention_was_set() {
     check_reply_without_members(false);
 }

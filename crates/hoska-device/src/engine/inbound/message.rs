@@ -9,6 +9,7 @@ use hoska_wire::{Class, Envelope, EventId, codec};
 
 use super::verifier::Unverified;
 use crate::Error;
+use crate::engine::store::damage::parse_intact;
 use crate::engine::store::keyring::{KeyAccess, ReadKey};
 use crate::engine::store::records::Annotation;
 use crate::engine::transaction::{Facet, Transaction};
@@ -30,11 +31,7 @@ impl Transaction<'_> {
             }
             // It does not wait for its parent, or a reply would wait for a whole unreadable thread.
             KeyAccess::Unentitled(_) => {
-                // Once the thread has expired, the author of a further reply must upload all of it.
-                if let Some(&parent) = header.dependencies.first().filter(|_| self.has_retention())
-                {
-                    self.gate.request(parent, envelope.topic(), Duration::ZERO)?;
-                }
+                self.request_opaque_parent(&envelope)?;
                 return Ok(self.gate.settle_opaque(ready)?);
             }
             KeyAccess::Missing => {
@@ -53,6 +50,31 @@ impl Transaction<'_> {
             }
         };
         Ok(self.gate.reject(ready, &rejection.to_string())?)
+    }
+
+    /// The author of a further reply must upload the whole thread to a stand-in, or after it has expired.
+    fn request_opaque_parent(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        let Some(&parent) = envelope.header().dependencies.first() else { return Ok(()) };
+        Ok(self.gate.request(parent, envelope.topic(), Duration::ZERO)?)
+    }
+
+    /// Requests the threads above the opaque messages that an earlier version has stored.
+    pub fn request_migrated_threads(&mut self) -> Result<(), Error> {
+        let query = "SELECT DISTINCT prefix FROM groups CROSS JOIN buckets USING (topic)
+                     WHERE last_epoch IS NULL AND class IN (?, ?) AND next_counter = 0";
+        let classes = [Class::Urgent as u8, Class::Message as u8];
+        for prefix in self.gate.query_all(query, classes, |row| row.get::<_, Vec<u8>>(0))? {
+            for id in self.gate.list_opaque(&prefix)? {
+                // A damaged event must not keep the store from opening.
+                if let Some(payload) = self.gate.find_payload(id)?
+                    && let Some(envelope) = parse_intact(id, payload)
+                    && envelope.header().class != Class::Control
+                {
+                    self.request_opaque_parent(&envelope)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn apply_verified_messages(&mut self) -> Result<(), Error> {
