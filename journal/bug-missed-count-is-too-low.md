@@ -54,3 +54,7 @@ scripts `operator/*missed_count*`, `operator/expired_late_messages_are_not_count
 If all three homes lose their disks together, no count or tombstone remains. A cutoff then marks the deleted messages that its author lacks. It sees the same relays if nobody wrote in that epoch and the message is backdated. Two ways to cover them were
 weighed and not built. The holders' horizon is lost with the same disks. Covering every message that claims to be older than the retention period lets a removed device
 post unmarked for good by setting its clock back. The expected failure is `removal_marks_no_message_that_relays_have_deleted_without_a_record`.
+
+A third look found no rule that is not worse. Covering the epochs that ended while the admin was away for the retention period, if relays report no expiry, also matches an admin who returns to a quiet group without any fault.
+A stolen phone on the previous key would then post unmarked. Covering everything when the admin finds the homes empty misses the loss whenever another member has connected first, and covers the current key.
+The message itself is shown, and its three disks are beyond the promise of `saved`.

@@ -337,3 +337,14 @@ then seals at once, as documented. The set-up now waits until it has joined. The
 
 `unfinished_operator_requests_…` failed once in CI, because the 101st request was answered. It passed 72 repetitions under load. The inferred cause is that Nagle's algorithm
 held the signatures of the first 100. The test's sockets now disable it. The assertions are the same, and nobody else has checked this change.
+
+## Four further replacements
+
+Nobody but their author (a model) has checked these.
+
+| Test | Change |
+|---|---|
+| `is_admitted` | As proposed. Both scripts fail with f0017b5. |
+| `unsaved_imports_stays_set_after_full_relays` | In `regressions` |
+| `file_that_expires_while_connected_downloads_forever` | A jump of the clock reconnects the reader, so the proposal would pass without the fix. The directory is now confirmed before the only jump, and a sweep that precedes the reader's start is an error. It fails with f0017b5. |
+| `corrupt_record` | Later rotations leave no early message protected, so the proposed set-up would select none. The self-test now adds an expiry after the record's end, and removes one message of the current epoch and one with a reply. Both are detected with seed 902. |
