@@ -21,3 +21,6 @@ With all three, the added relays took 6 and 9 s. A fixed short page would limit 
 **Not fixed.** Without a complete home on its connection, a member still uploads chunks to a home that is copying them.
 
 **Tests.** `empty_disk_behind_a_slow_link_signs_during_its_copy`, and the scripts `history/copy_to_a_new_disk_blocks_saves` and `history/added_relays_delay_messages`.
+
+**A stored scenario.** The new offers shifted `stalled-catch-up-of-a-sender-1153116`, and 1 of 40 seeds became 0.4 s late. The device had left a congested edge, and then asked that relay for a page through another one.
+A round now avoids a holder whose own connection has a late request, if it has another path.

@@ -67,6 +67,14 @@ impl Reconciler {
         self.topology.find_route(path.connection).is_some_and(|route| route.is_backed_up)
     }
 
+    /// Returns whether `path` leads through another relay to a holder whose own connection has a late
+    /// request. Both answers cross that holder's uplink.
+    fn has_late_holder(&self, path: Path) -> bool {
+        let mut routes = self.topology.routes().iter().filter(|route| route.relay == path.holder);
+        path.relay != path.holder
+            && routes.any(|it| self.table.get_penalty(Path::to_relay(it.connection, it.relay)).0)
+    }
+
     pub(super) fn has_any_room(&self, priority: Priority) -> bool {
         let mut routes = self.topology.routes().iter();
         routes
@@ -99,6 +107,9 @@ impl Reconciler {
         }
         if !paths.iter().all(|path| self.is_backed_up(*path)) {
             paths.retain(|path| !self.is_backed_up(*path));
+        }
+        if task.round.is_some() && !paths.iter().all(|path| self.has_late_holder(*path)) {
+            paths.retain(|path| !self.has_late_holder(*path));
         }
         // Only a round's backlog overflows to further paths. A single fetch waits for its best one.
         paths.truncate(if task.round.is_none() { 1 } else { usize::MAX });
