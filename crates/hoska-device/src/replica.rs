@@ -287,6 +287,16 @@ pub trait Replica {
         max_bytes: usize,
     ) -> Result<Vec<Upload>, Error>;
 
+    /// Returns whether a chunk of an unsaved file of `topic` has its receipts.
+    fn has_chunk_receipts(&mut self, _topic: Topic) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    /// Records that `relay`, a complete holder, lacks the chunks `ids`, whatever it has signed.
+    fn discard_lost_receipts(&mut self, _relay: RelayId, _ids: &[EventId]) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Returns those of `ids` that are not in the upload queue.
     fn filter_unqueued(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error>;
 

@@ -7,7 +7,7 @@ use hoska_gate::{MissingCursor, Outcome, State};
 use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::{
-    Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic,
+    Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
 };
 
 use super::Engine;
@@ -59,6 +59,14 @@ impl Replica for Engine {
                 transaction.gate.query_optional(query, [topic.0], |row| row.get(0))?;
             Ok(first_epoch.unwrap_or(Epoch::MAX))
         })
+    }
+
+    fn has_chunk_receipts(&mut self, topic: Topic) -> Result<bool, Error> {
+        self.transact(|transaction| transaction.has_chunk_receipts(topic))
+    }
+
+    fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
+        self.transact(|transaction| transaction.discard_lost_receipts(relay, ids))
     }
 
     fn has_unexpired_import(

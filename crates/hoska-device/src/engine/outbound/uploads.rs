@@ -116,6 +116,13 @@ impl Transaction<'_> {
         Ok(self.gate.has_row("SELECT 1 FROM uploads WHERE id = ?", [id.0])?)
     }
 
+    /// Returns whether a chunk of an unsaved file of `topic` has its receipts.
+    pub fn has_chunk_receipts(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM uploads CROSS JOIN operations ON operations.position = operation
+                     WHERE uploads.position >= ? AND has_receipts AND topic = ?";
+        Ok(self.gate.has_row(query, (get_first_position(Class::Bulk), topic.0))?)
+    }
+
     pub fn list_uploads(
         &mut self,
         class: Class,

@@ -96,6 +96,26 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Discards the receipts of `relay` for `ids`, and repeats the uploads that then have too few.
+    pub fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
+        let query = "SELECT position, relays FROM uploads WHERE id = ? AND has_receipts";
+        for id in ids {
+            let rows: Vec<(UploadPosition, Option<Vec<u8>>)> =
+                self.gate.query_all(query, [id.0], |row| row.try_into())?;
+            for (position, relays) in rows {
+                let mut relays = self.decode_receipts(relays.as_deref())?;
+                if relays.remove(&relay) && relays.len() < SAVED_RECEIPT_COUNT {
+                    self.discard_receipts(position)?;
+                } else {
+                    let update =
+                        "UPDATE uploads SET relays = ?1 WHERE position = ?2 AND relays != ?1";
+                    self.gate.execute(update, (codec::encode(&relays), position))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Repeats the uploads of `operation` that relays may have deleted since their receipts, and
     /// returns whether there are any. A confirmed history includes the tombstones that would say so.
     fn discard_old_receipts(&mut self, topic: Topic, operation: i64) -> Result<bool, Error> {

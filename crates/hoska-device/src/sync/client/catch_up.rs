@@ -66,6 +66,7 @@ impl Client {
                         let (key, timeout) =
                             ((topic, path), timeout + self.estimate_subscription_time(now));
                         self.freshness.record_round(replica, key, confirmation_time, timeout, now);
+                        self.reconciler.verify_chunk_receipts(replica, topic, path)?;
                     }
                 }
                 if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {

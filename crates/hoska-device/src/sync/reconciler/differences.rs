@@ -226,6 +226,26 @@ impl Reconciler {
         range.is_some_and(|range| (range.first..=range.last).contains(&epoch))
     }
 
+    /// Compares the chunks of an unfinished upload once per path, after a round of control events. The
+    /// holder may have lost its disk since it has signed for the first ones.
+    pub fn verify_chunk_receipts(
+        &mut self,
+        replica: &mut impl Replica,
+        topic: Topic,
+        path: Path,
+    ) -> Result<(), Error> {
+        if let Some(state) = self.topics.get(&topic)
+            && !state[Class::Control].plan.is_deficient(path)
+            && !state[Class::Bulk].plan.has_outcome(path)
+            && !state[Class::Bulk].rounds.contains_key(&path)
+            && replica.has_chunk_receipts(topic)?
+        {
+            let request = RoundRequest { is_due: true, ..RoundRequest::default() };
+            self.request_rounds(topic, &[Class::Bulk], path, request);
+        }
+        Ok(())
+    }
+
     /// Records that the holder lacks `count` events of an epoch: `ids`, or all of them.
     pub(super) fn record_surplus(
         &mut self,
@@ -240,6 +260,10 @@ impl Reconciler {
         let (has_imports, bucket) = (state.interest.has_imports, (topic, class, epoch));
         let class_state = &mut state.classes[class as usize];
         let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
+        if class == Class::Bulk && round.is_holder_complete && replica.has_chunk_receipts(topic)? {
+            let ids = ids.clone().map_or_else(|| replica.list_ids(topic, class, epoch), Ok)?;
+            replica.discard_lost_receipts(path.holder, &ids)?;
+        }
         // An import is offered until relays have it, which must not include what cannot be uploaded.
         // One such epoch decides that for the round, and listing all of them would take seconds.
         if !self.finds_surplus
