@@ -19,11 +19,11 @@ That left the reply waiting until a member with the top of the thread was connec
 Relays keep a thread as long as any reply to it, so whoever gets a message gets its thread too. The cost is the download of ciphertext that the user cannot read.
 The test is `reply_is_saved_although_no_connected_member_has_the_top_of_its_expired_thread`.
 
-Sparing networks without retention left the bug for threads from before retention was set, and for [stand-ins](bug-reply-waits-without-a-home.md). Every network now pays that cost, and a migration
+Sparing networks without retention left the bug for threads from before retention was set, and for [stand-ins](bug-reply-waits-without-a-home.md). Every network now pays that cost, and an upgrade that raises the extension level
 requests the parents of the stored opaque messages. The tests are `reply_is_saved_although_its_thread_arrived_before_retention_was_set` and `operator/upgraded_joiner_lacks_the_top_of_a_thread`.
 
 ## What remains
 
-If the thread has expired before the device's upgrade, only members have its top. The reply shows the refusal until one connects, and the homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
+If the thread has expired before the device's upgrade, or that upgrade was from a store of extension level 4, only members have its top. The reply shows the refusal until one connects, and the homes [deliver it](bug-carried-reply-to-an-expired-message.md) meanwhile.
 
 Test: `reply_of_a_joiner_that_lacks_the_top_of_an_expired_thread_is_saved_and_delivered`.

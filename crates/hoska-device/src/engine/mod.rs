@@ -320,8 +320,7 @@ impl Engine {
             small_transaction_count: 0,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
-        let is_migrating = engine.migration == Migration::Opening;
-        if is_migrating {
+        if engine.migration == Migration::Opening {
             engine.is_spilling = false;
             engine.replay_records()?;
         }
@@ -332,9 +331,6 @@ impl Engine {
             transaction.load_upload_number()?;
             transaction.queue_migrated_files()?;
             transaction.mark_migrated_urgent_messages()?;
-            if is_migrating {
-                transaction.request_migrated_threads()?;
-            }
             transaction.load_blocked_groups()?;
             transaction.repeat_all_grant_lookups()?;
             transaction.load_recovery_inbox()?;

@@ -25,6 +25,7 @@ impl Transaction<'_> {
         }
         self.gate.execute("UPDATE extension_level SET level = ?", [EXTENSION_LEVEL])?;
         self.recount_unread_messages()?;
+        self.request_migrated_threads()?;
         self.gate.satisfy_facet(Facet::UPGRADE)?;
         // Format version 1 rejected an unknown operation as malformed, and all that followed it.
         if level == Some(0) {
