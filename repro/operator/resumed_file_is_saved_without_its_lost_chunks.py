@@ -18,7 +18,7 @@ from support import Environment, Network, poll_until, require, run_script, wait_
 def check(environment: Environment, is_control: bool) -> str | None:
     network = Network(environment)
     configs = [relay.config_file.read_text().partition("[limits]")[0] for relay in network.relays]
-    for relay, config in zip(network.relays, configs):
+    for relay, config in zip(network.relays, configs, strict=True):
         relay.config_file.write_text(f"{config}\n[limits]\nmax_stored_bytes = {FILE_SIZE // 2}\n")
     network.start()
     sender, reader = (network.create_device(name).start() for name in ("sender", "reader"))
@@ -40,7 +40,7 @@ def check(environment: Environment, is_control: bool) -> str | None:
     sender.stop()
     reader.stop()
 
-    for relay, config in zip(network.relays, configs):
+    for relay, config in zip(network.relays, configs, strict=True):
         relay.stop()
         relay.config_file.write_text(config)
     for relays in [[relay] for relay in network.relays] if is_control else [network.relays]:
