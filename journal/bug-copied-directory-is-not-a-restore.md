@@ -1,6 +1,6 @@
 # A copied data directory was not treated as restored, and a restore reused feed sequences
 
-Rows N110 and N32, rank 1. Status: fixed, with the limits below.
+Rows N110 and N32, rank 1. Status: N32 fixed, N110 partly fixed. A fix for snapshots was not attempted, for the reason below.
 
 Found by independent testers (models) of field procedures and of earlier leads.
 

@@ -1,6 +1,6 @@
 # Millions of imported orphans blocked the writer at every round
 
-Row N77, rank 2. Status: partly fixed.
+Row N77, rank 2. Status: partly fixed. For the rest, only a query was tried.
 
 Found by an independent tester (a model) of the device. With 3,500,000 orphans, urgent messages of another group took up to 30 s.
 
@@ -12,5 +12,8 @@ events are still queued.
 
 **Open.** One epoch is still listed in one call, so millions of events in a single epoch block the writer for seconds. Honest members rotate after
 512 messages, so that takes a forged file. Each start, and each import into the topic, lists its orphans once more, in steps. Their IDs stay in memory.
+
+With 1,000,000 held events, the listing query took 14 to 25 s, and a page of 8,192 took 0.1 to 0.5 s (three runs each, in Python's SQLite on an overloaded machine). So pages would bound the upload.
+They were not built: a comparison with a relay or LAN peer that has events of that epoch needs all its IDs at once, and would still block.
 
 **Tests.** `orphans_are_listed_in_bounded_steps_and_once_per_pass`, the expected failure `orphans_of_one_epoch_are_listed_in_bounded_steps`, and the script `device/imported_orphans_delay_live_messages`.

@@ -1,6 +1,6 @@
 # A recovered device raises every old alarm
 
-Row K45, rank 3. Status: open; no safe fix exists.
+Row K45, rank 3. Status: open and not attempted, because no safe fix exists.
 
 It was known from [the client trial](client-trial.md). A dismissal is local state that only a link copies, from a device that the user holds at that time.
 
