@@ -159,6 +159,10 @@ impl Dialer {
         Some((&best.entry, get_time(best)))
     }
 
+    pub fn find_retry_time(&self, relay: RelayId) -> Option<Time> {
+        self.candidates.iter().find(|it| it.entry.id == relay).map(|it| it.retry_time)
+    }
+
     pub fn get_handshake_duration(&self) -> Duration {
         self.handshake_duration
     }

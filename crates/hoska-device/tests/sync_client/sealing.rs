@@ -10,7 +10,7 @@ use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
 
 use crate::faulty_relays::omit_live_events;
 use crate::history::History;
-use crate::world::{LinkProfile, PROMISE, World};
+use crate::world::{LinkProfile, PROMISE, TestRelay, World};
 
 /// Applies the engine's rule.
 fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
@@ -553,15 +553,18 @@ fn check_wait_for_restarted_relays(restarted_count: usize) {
     });
 }
 
+fn refuse_devices(relay: &mut TestRelay, refusal: Refusal) {
+    relay.tamper = Box::new(move |frame| match frame {
+        RelayFrame::Welcome => vec![RelayFrame::Close(refusal.clone())],
+        frame => vec![frame],
+    });
+}
+
 /// Returns an author with a draft, whose `Hello` every relay refuses.
 fn start_refusals() -> (World, Topic, usize) {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
     for index in 0..3 {
-        let refusal = Refusal::Unavailable { retry_after_ms: 1000 };
-        world.relays[index].tamper = Box::new(move |frame| match frame {
-            RelayFrame::Welcome => vec![RelayFrame::Close(refusal.clone())],
-            frame => vec![frame],
-        });
+        refuse_devices(&mut world.relays[index], Refusal::Unavailable { retry_after_ms: 1000 });
         world.reset_connection(author, index);
     }
     world.run_for(2 * PROMISE);
@@ -585,6 +588,41 @@ fn peers_stand_in_for_relays_until_those_admit_the_device() {
             can_seal(world, author, topic)
         });
     }
+}
+
+#[test]
+fn peers_do_not_stand_in_before_overloaded_relays_are_dialed_again() {
+    for seed in 1..10 {
+        let (mut world, history) = (World::new(2), History::new(seed, 10));
+        // Each further device changes the author's jitter.
+        (0..seed).for_each(|_| _ = world.add_sender(&history));
+        for relay in &mut world.relays {
+            refuse_devices(relay, Refusal::Overloaded { retry_after_ms: 5000 });
+        }
+        let author = add_author(&mut world, LinkProfile::SLOW, &history, 0);
+        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.run_for(Duration::from_secs(3));
+        world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
+        world.run_until(2 * PROMISE, |world| {
+            assert!(!can_peers_stand_in(world, author, history.topic), "seed {seed}");
+            can_seal(world, author, history.topic)
+        });
+    }
+}
+
+#[test]
+fn handshake_ends_an_outage_although_another_relay_has_refused() {
+    let (mut world, history) = (World::new(3), History::new(1, 10));
+    refuse_devices(&mut world.relays[0], Refusal::Overloaded { retry_after_ms: 5000 });
+    world.relays[1..].iter_mut().for_each(|relay| relay.is_port_closed = true);
+    let author = add_author(&mut world, LinkProfile::SLOW, &history, 0);
+    world.run_until(2 * PROMISE, |world| world.devices[author].replica.are_relays_unreachable);
+    world.relays[1].is_port_closed = false;
+    world.run_until(PROMISE, |world| {
+        world.get_connectivity(author).edge.is_some_and(|id| world.find_relay(id) == 1)
+    });
+    world.run_for(Duration::from_millis(1));
+    assert!(!world.devices[author].replica.are_relays_unreachable);
 }
 
 #[test]

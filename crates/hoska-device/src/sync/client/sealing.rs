@@ -93,6 +93,10 @@ impl Client {
                     .max(self.links.get_persistent_queue_delay() * LOSSY_ROUND_TRIP_COUNT)
                     .max(accept_delay.map(estimate_handshake_time).unwrap_or_default());
                 let deadline = now + self.estimate_subscription_time(now) + timeout;
+                // One refusal does not show that a relay stays closed to the device.
+                let retry_time = self.links.find_refusal_retry_time();
+                let deadline =
+                    retry_time.map_or(deadline, |time| deadline.max(time + MIN_DIAL_TIME));
                 let deadline = outage.map_or(deadline, |outage| deadline.max(outage.deadline));
                 Outage { deadline, is_accepted, step_time, draft_times }
             }

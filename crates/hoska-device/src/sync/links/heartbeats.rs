@@ -26,10 +26,19 @@ impl Links {
         self.iter_subscribed().all(|(_, link)| !link.is_responsive(now))
     }
 
-    /// Like [`Self::is_silent`]. A relay that refuses the device completes every handshake, so after a
-    /// refusal only a `Welcome` ends the outage.
+    /// Like [`Self::is_silent`]. A relay that refuses the device completes every handshake, so after its
+    /// first refusal only its `Welcome` ends the outage.
     pub fn has_outage(&self, now: Time) -> bool {
-        self.is_silent(now) || (self.is_refused && !self.is_admitted(now))
+        self.iter_subscribed().all(|(_, link)| !link.is_responsive(now) || self.has_refused(link))
+    }
+
+    pub(super) fn has_refused(&self, link: &Link) -> bool {
+        self.refusing_relays.contains_key(&link.relay)
+    }
+
+    /// Returns when each relay that has refused the device may have been dialed a second time.
+    pub fn find_refusal_retry_time(&self) -> Option<Time> {
+        self.refusing_relays.values().copied().max()
     }
 
     pub(super) fn is_admitted(&self, now: Time) -> bool {

@@ -48,8 +48,9 @@ pub(super) struct Links {
     dialer: Dialer,
     /// The first relays that were dialed since [`Self::expedite_attempts`].
     awaited_relays: Option<Vec<RelayId>>,
-    /// Whether the latest handshake has ended without a `Welcome` while no connection worked.
-    is_refused: bool,
+    /// The relays that have closed a connection before its `Welcome` since the device was last admitted,
+    /// each with the earliest time of its first retry.
+    refusing_relays: BTreeMap<RelayId, Time>,
     credential_signature: Signature,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
@@ -75,7 +76,7 @@ impl Links {
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             awaited_relays: None,
-            is_refused: false,
+            refusing_relays: BTreeMap::new(),
             credential_signature: network.credential.signature,
             suspicions: RecentCount::new(FAULT_MEMORY),
             next_id: 0,
@@ -163,7 +164,7 @@ impl Links {
     pub fn handle_welcome(&mut self, connection: ConnectionId, now: Time) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
-            self.is_refused = false;
+            self.refusing_relays.clear();
             self.dialer.record_welcome(link.relay, link.get_bounded_round_trip());
         }
     }
@@ -326,8 +327,10 @@ impl Links {
             }
         }
         self.remove_link(connection);
-        self.is_refused |=
-            matches!(phase, Phase::Connected | Phase::AwaitingWelcome(_)) && !self.is_admitted(now);
+        if matches!(phase, Phase::Connected | Phase::AwaitingWelcome(_)) && !self.is_admitted(now) {
+            let retry_time = self.dialer.find_retry_time(relay).unwrap_or(now);
+            self.refusing_relays.entry(relay).or_insert(retry_time);
+        }
         self.failover_count += u64::from(index == Some(0) && !self.is_silent(now));
     }
 

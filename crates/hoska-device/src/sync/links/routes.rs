@@ -129,7 +129,7 @@ impl Links {
         let links = self.links.values().filter(move |link| link.last_progress >= min_accept_time);
         links.filter_map(|link| match link.phase {
             Phase::Accepted => Some(link.last_progress.saturating_sub(link.started_at)),
-            Phase::Connected | Phase::AwaitingWelcome(_) if self.is_refused => {
+            Phase::Connected | Phase::AwaitingWelcome(_) if self.has_refused(link) => {
                 Some(link.round_trip)
             }
             _ => None,
