@@ -129,6 +129,28 @@ async fn connected_peer_uploads_a_file_from_its_lan_for_a_remote_member() {
     send_file_across_a_connected_peer(true).await;
 }
 
+/// An expected failure of the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the acknowledgment from the LAN is missing")]
+async fn acknowledgment_crosses_a_connected_peer() {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(false, &[&ana]));
+    let cleo = fixture.start_device("cleo", DeviceOptions::default());
+    let group = create_group(&ben, &[&ana, &cleo]).await;
+    wait_until(async || cleo.call(move |engine| engine.get_group(group)).await.is_ok()).await;
+    let message = NewMessage { urgent: true, text: "help".into(), ..NewMessage::default() };
+    cleo.call(move |engine| engine.send_messages(group, vec![message])).await.unwrap();
+    wait_for_messages(&ana, group, 1).await;
+    let wait_for_acknowledgments = wait_until(async || {
+        let page = cleo.call(move |it| it.list_messages(group, None, Order::Ascending, 1)).await;
+        page.unwrap().messages[0].acknowledged_by.len() == 2
+    });
+    let result = tokio::time::timeout(Duration::from_secs(10), wait_for_acknowledgments).await;
+    result.expect("the acknowledgment from the LAN is missing");
+}
+
 #[tokio::test]
 async fn peer_receives_nothing_of_a_group_that_it_is_not_in() {
     let fixture = Fixture::new();
