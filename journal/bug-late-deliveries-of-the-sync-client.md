@@ -26,7 +26,7 @@ a cache made the window grow, so that the next 64 KB came in one frame.
 | Row | How it shows, and the cause | Expected failure |
 |---|---|---|
 | K66 | Edge and standby both hide an event. That gives the device the same input as a quiet group, and only comparing every group with a third relay every few seconds could tell. | `event_that_both_connections_hide_arrives_within_the_promise` |
-| K60, K71, K73 | With several faults, timeouts and repeated uploads add up. Ten 16 KB uploads on 2G beside a dropping relay are up to 3 s late. Not attempted. | `known-failures/`: `seed-1002003447`, and with 1 or 2 of 24 seeds `seed-2000040970`, `seed-81874` and `seed-1000012285` |
-| K72 | An edge omits events while the other relays are down, and only the repetition every 6 to 30 s finds the gap. Not attempted. | `event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise` |
-| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. With fewer unsent bytes at the relay, 55 of 212 were still late, by up to 21 s. | `urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link` |
+| K60, K71, K73 | With several faults, timeouts and repeated uploads add up. Ten 16 KB uploads on 2G beside a dropping relay are up to 3 s late. Tried without success: with fragments from 8 KiB on instead of 20, that scenario was late with 13 of 32 seeds instead of 11, and seed 3057001978 with 29 instead of 31. | `known-failures/`: `seed-1002003447`, `seed-3057001978`, and with few seeds `seed-2000040970`. `seed-81874` and `seed-1000012285` are regressions again; the first is still 0.3 s late with 1 of 32 seeds, which CI does not run. |
+| K72 | An edge omits events while the other relays are down, and only the repetition every 6 to 30 s finds the gap. Tried and rejected: a repetition after at most 8 s passes the test, but nearly triples the comparisons at the last relay of an ordinary outage, and that relay could lie in them too. | `event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise` |
+| K65 | On a slow link, new messages wait behind other members' drafts, which a relay cannot tell apart. With fewer unsent bytes at the relay, 55 of 212 were still late, by up to 21 s. Fetches of announced events also fill the standby's initial window. Three attempts, of which none is in the product, against 8 late seeds of 24: comparing urgent messages through the standby left 8; a duplicate budget for every path left none, but made a partition with an omitting relay late; limiting those fetches to one second of the device's rate left none, but one unanswered fetch could then block the others for 15 s, and without counting overdue ones it left 3. | `urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link` |
 | New | History requests leave 60 ms apart to stay within a relay's quota, so 300 groups without a home take 18 s. Not attempted. | `side_without_a_home_shares_the_histories_of_300_groups_within_the_promise` |

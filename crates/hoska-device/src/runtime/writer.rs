@@ -225,13 +225,17 @@ impl Writer {
         if let Some(lan) = &mut self.lan {
             is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
             for (topic, ids) in lan.peers.take_peer_requests() {
-                self.client.fetch_for_peer(topic, ids, self.clock.get_time());
+                if self.engine.has_space_for_others() {
+                    self.client.fetch_for_peer(topic, ids, self.clock.get_time());
+                }
             }
         }
         let previous_sequence = self.engine.get_feed_sequence();
         is_busy |= self.poll_relays(context);
         for (topic, ids) in self.client.take_member_requests() {
-            if let Some(lan) = &mut self.lan {
+            if let Some(lan) = &mut self.lan
+                && self.engine.has_space_for_others()
+            {
                 is_busy |= lan.peers.fetch_for_member(&mut self.engine, topic, ids);
             }
         }

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use hoska_device::model::{AttachmentContent, GroupId, NewFile, NewGroup, NewMessage, Order, Role};
+use hoska_device::model::{
+    AttachmentContent, Deletion, GroupId, NewFile, NewGroup, NewMessage, Order, Role,
+};
 use hoska_device::replica::Replica;
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
 
@@ -149,6 +151,46 @@ async fn acknowledgment_crosses_a_connected_peer() {
     });
     let result = tokio::time::timeout(Duration::from_secs(10), wait_for_acknowledgments).await;
     result.expect("the acknowledgment from the LAN is missing");
+}
+
+/// Returns a device on a LAN and its connected peer, which both have the message of a saved file.
+async fn start_peers_with_remote_file(length: usize) -> (Fixture, [Device; 2], GroupId) {
+    let mut fixture = Fixture::new();
+    fixture.start_relays();
+    let ana = fixture.start_device("ana", build_options(true, &[]));
+    let ben = fixture.start_device("ben", build_options(false, &[&ana]));
+    let cleo = fixture.start_device("cleo", DeviceOptions::default());
+    let group = create_group(&ben, &[&ana, &cleo]).await;
+    wait_until(async || cleo.call(move |engine| engine.get_group(group)).await.is_ok()).await;
+    send_file(&cleo, group, length).await;
+    wait_until_saved(&cleo).await;
+    wait_for_messages(&ana, group, 1).await;
+    (fixture, [ana, ben], group)
+}
+
+#[tokio::test]
+async fn connected_peer_with_little_space_fetches_no_file_for_others() {
+    const FILE_LENGTH: usize = 300_000;
+    let (_fixture, [ana, ben], group) = start_peers_with_remote_file(FILE_LENGTH).await;
+    ben.call(|engine| engine.set_storage_limit(Some(12 << 20))).await.unwrap();
+    assert!(!read_first_file(&ana, group, FILE_LENGTH).await);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(ben.get_connectivity().received_bytes < FILE_LENGTH as u64);
+    ben.call(|engine| engine.set_storage_limit(None)).await.unwrap();
+    wait_until(async || read_first_file(&ana, group, FILE_LENGTH).await).await;
+}
+
+/// An expected failure of the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the deleted file is missing")]
+async fn file_crosses_a_connected_peer_that_has_deleted_it() {
+    const FILE_LENGTH: usize = 40_000;
+    let (_fixture, [ana, ben], group_id) = start_peers_with_remote_file(FILE_LENGTH).await;
+    wait_until(async || read_first_file(&ben, group_id, FILE_LENGTH).await).await;
+    ben.delete_content(Deletion::Files { group_id }, true).await.unwrap();
+    let wait_for_file = wait_until(async || read_first_file(&ana, group_id, FILE_LENGTH).await);
+    let result = tokio::time::timeout(Duration::from_secs(10), wait_for_file).await;
+    result.expect("the deleted file is missing");
 }
 
 #[tokio::test]

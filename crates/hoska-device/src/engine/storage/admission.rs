@@ -29,6 +29,16 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns whether the device may fetch files for other devices without displacing its own messages.
+    pub(crate) fn has_space_for_others(&self) -> bool {
+        // The fetches for LAN peers that are in progress can add 64 MiB.
+        const MIN_FREE_SIZE: u64 = 96 << 20;
+        self.reserve.measure_space(&self.connection).is_ok_and(|space| {
+            space.has_free_size(MIN_FREE_SIZE)
+                && self.reserve.size_limit.is_none_or(|it| space.store_size + MIN_FREE_SIZE <= it)
+        })
+    }
+
     /// Calls `commit` with all `envelopes`. If they do not fit, it calls it again with those that may
     /// use the reserve, and fails unless the others are duplicates.
     pub(in crate::engine) fn commit_by_priority<T>(

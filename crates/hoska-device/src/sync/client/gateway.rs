@@ -15,7 +15,7 @@ use crate::sync::reconciler::Reconciler;
 const FETCH_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(1), max: Duration::from_secs(30) };
 /// Further IDs wait until earlier ones have arrived or are no longer requested.
-const MAX_PEER_FETCH_COUNT: usize = 1 << 14;
+const MAX_PEER_FETCH_COUNT: usize = 1 << 12;
 /// Further requests are dropped until the caller takes these. Members repeat them.
 const MAX_MEMBER_REQUEST_COUNT: usize = 16;
 
