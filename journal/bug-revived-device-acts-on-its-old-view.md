@@ -29,10 +29,13 @@ The simulator found the wait for a member that never returns with seed 53001029,
 
 **Found by** reading the code (a model). A phone removed Mallory and was lost. Its owner recovered and reset, so the phone's announcement no longer counted. Mallory's old store admitted the new device, and read its message.
 
-**Fix.** A removal also writes the group's newest control key to the recovery inbox of its author's user. A recovery or reset therefore applies every removal by that user. A revived device whose user has removed all other members now admits itself.
+**Fix.** A removal also writes the group's newest control key to the recovery inbox of its author's user. A recovery or reset therefore applies the removals by that user that are saved at its first sync. A revived device whose user has removed all other members now admits itself.
 
 **Rejected.** An entry for every member takes 250 notices per removal. Believing the announcements of excluded siblings would let a thief outlast a reset.
 
 **Cost.** One notice per removal, from which relays see that the connection belongs to the inbox's user.
 
 **Tests.** `removal_by_a_lost_phone_binds_…` and `revived_device_returns_…` in `mishaps/revived_devices.rs`. Three tests that need a removal which the device cannot open now have another admin make it; their assertions are the same.
+
+**Still open.** An independent tester (a model) of this fix showed the leak for a removal that is saved after that sync, and for an offline reset (`membership/recovered_device_misses_its_lost_phones_removal`).
+The device has erased the inbox's secret by then, or lacks the entry. No further fix was tried.
