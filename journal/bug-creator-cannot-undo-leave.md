@@ -1,6 +1,6 @@
 # The documented undo of a creator's leave does not work
 
-Row N66, rank 3. Status: open.
+Row N66, rank 3. Status: open, tried without success.
 
 **Found by** an independent tester (a model) of membership. A connected laptop revoked the phone that had left, and the creator stayed `removed`.
 

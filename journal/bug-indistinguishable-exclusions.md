@@ -1,6 +1,6 @@
 # Exclusions that a device cannot tell from honest histories
 
-Rows K11, K16, K27, K29, K30, K32 to K34 and K42, rank 2. Status: open.
+Rows K11, K16, K27, K29, K30, K32 to K34 and K42, rank 2. Status: open; tried without success, except K27 and K42, which have no prototype here.
 
 **Found by** the simulator and by reviews (models). Each has an expected failure in `crates/hoska-device/tests/engine/mishaps/open_standing.rs`.
 In each pair the deciding device has the same events, so any rule treats both histories alike.

@@ -1,6 +1,6 @@
 # Removals are not ordered against a sibling's additions
 
-Status: the leak is fixed. The two other cases have no safe fix.
+Status: the leak is fixed. The two other cases have no safe fix by the argument below, and none was built.
 
 **Found by** an independent tester (a model) of `707fb65`.
 

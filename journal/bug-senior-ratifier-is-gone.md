@@ -1,6 +1,6 @@
 # A suspended admin stays dropped while the only senior admin is away
 
-Rank 2. Status: open.
+Rank 2. Status: open, tried without success.
 
 **Found by** the simulator, seed 65002280.
 
