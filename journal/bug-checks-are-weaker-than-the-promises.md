@@ -37,6 +37,9 @@ and the faults that the simulator lacks (K90). The 661 deliveries that a fleet r
 missed cannot be attributed afterwards.
 
 Of K90, a test now runs 40 random seeds in which a transaction releases one event. No planted defect has been tried against it.
+A second model has read the wait in `devices_upload_again_what_all_relays_lost`. It is stricter: every relay must store every message before the unchanged check.
+
+K88 showed again when new frames between relays shifted `stalled-catch-up-of-a-sender-1153116`. The late seed had [a real cause](bug-copies-block-slow-relay-links.md), so the product changed and the scenario did not.
 
 **A mistake of ours.** An automatic lint fix turned a list of 2,500 requests into a generator of which one was taken, so
 the script of N79 failed in its set-up. Only a run of every script showed that.

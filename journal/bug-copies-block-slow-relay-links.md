@@ -1,6 +1,6 @@
 # A copy over a slow link between relays delayed urgent messages by up to a minute
 
-Two new finds, rank 2. Status: fixed.
+Two new finds, rank 2. Status: fixed for a new disk, and partly for added relays.
 
 **Found by** an independent tester (a model) of the operator's tools, with links of 2 Mbit/s. While a new disk was needed for the second receipt, 16 urgent messages stayed unsaved for over 60 s.
 While three added relays copied, deliveries took 13 to over 40 s.
@@ -14,7 +14,7 @@ three round trips for a partition's invitations, which a receipt waits for, each
 | Short ones do not need the backlog's share of the uplink, which a trace showed unused for 12 s | 19 to 37 s |
 | A scan queues four pages, which start at 32 KiB and double only while nothing waits | 1.5 s |
 
-With all three, the added relays took 6 and 9 s. A fixed short page would limit one topic to 32 KiB per round trip on any link.
+With all three, the added relays took 6, 9 and 12 s, and once 18 s for a tester, on a loaded machine. A fixed short page would limit one topic to 32 KiB per round trip on any link.
 
 **Cost.** A scan reaches its full page length after 200 ms and four round trips. Its requests name fewer IDs, so that they stay shorter than the pages.
 

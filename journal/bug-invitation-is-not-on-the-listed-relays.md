@@ -73,6 +73,10 @@ that sends heartbeats and answers no pull blocks the receipts of the others that
 **Tests.** `invitations::*`. `home_that_is_catching_up_signs_only_with_the_invitation` required no receipt while the backlog was paused. Short pages of an archive [now pass the backlog](bug-copies-block-slow-relay-links.md), so it
 destroys the other disks at the first receipt instead.
 
+**A regression that stays.** An independent tester (a model) of the relays showed that cost with `relay/hung_reads_on_one_relay_block_saves`: beside a relay whose reads hang, two restarted ones saved at most 8 of 24 messages in 35 s.
+Signing after 1 s without the last of several sources saved all in 0.8 s. That was withdrawn, because a timeout would produce a receipt, and two stale holders cannot tell a hung source from a slow one that has the only invitation.
+The wait is visible and loses nothing. The script is listed as racy.
+
 ## What remains
 
 A relay that hears no holder with the invitation still signs (`relay_that_hears_no_other_signs_only_with_the_invitation`, an expected failure). Its store and its input are the same whether or not an

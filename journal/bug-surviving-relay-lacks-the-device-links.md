@@ -1,6 +1,6 @@
 # A linked device never gets a saved message, although a listed relay survives
 
-No row, rank 2. Status: fixed for the relays that the network has at the link. Found by an independent tester (a model) of the operator's tools.
+No row, rank 2. Status: fixed. Found by an independent tester (a model) of the operator's tools.
 
 **How it showed.** On six relays, a user linked ten offline devices and sent a message. The sender and five relay disks were lost. Five devices stayed unlinked.
 
@@ -14,6 +14,6 @@ A message could also be `saved` before the link.
 | Send the link with each invitation of a sibling | Other users create groups too, after the linking device is gone. |
 | A device adopts its user from a group's events | Only the link has the token, without which anyone who knows the device's keys could claim it. |
 
-**Cost.** One notice per three relays instead of one, and every relay stores it. A relay that is added later gets it only with one of those partitions.
+**Cost.** One notice per three relays instead of one, and every relay stores it. A relay that is added later gets it with [the archives](bug-invitation-is-not-on-the-listed-relays.md#every-relay-has-every-archive).
 
 **Tests.** `saving::link_is_saved_through_every_relay_before_a_later_message`; the script `operator/surviving_listed_relay_lacks_the_device_links`.
