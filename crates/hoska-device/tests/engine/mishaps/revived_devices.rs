@@ -137,7 +137,31 @@ fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
 }
 
 #[test]
+fn removal_by_a_lost_phone_binds_a_revived_device_that_its_target_admits() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut bob]);
+    phone.remove(group, &mut bob);
+    relay.connect(&mut [&mut phone, &mut laptop]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    bob.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
+    bob.export().into_iter().for_each(|envelope| relay.store(envelope));
+    relay.connect(&mut [&mut laptop]);
+    check_is_excluded(relay, group, &mut laptop, &mut bob);
+}
+
+#[test]
+fn removal_by_a_lost_phone_binds_the_device_that_is_recovered() {
+    check_removal_binds_recovered_device(false);
+}
+
+#[test]
 fn removal_by_a_lost_phone_binds_the_device_that_is_recovered_and_resets() {
+    check_removal_binds_recovered_device(true);
+}
+
+fn check_removal_binds_recovered_device(is_reset: bool) {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut mallory) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
@@ -147,7 +171,9 @@ fn removal_by_a_lost_phone_binds_the_device_that_is_recovered_and_resets() {
     phone.remove(group, &mut mallory);
     relay.connect(&mut [&mut phone]);
     let mut recovered = Peer::recover("alice", &recovery_key);
-    recovered.reset_devices(&recovery_key, &[]).unwrap();
+    if is_reset {
+        recovered.reset_devices(&recovery_key, &[]).unwrap();
+    }
     relay.connect(&mut [&mut recovered]);
     mallory.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
     mallory.export().into_iter().for_each(|envelope| relay.store(envelope));
