@@ -616,7 +616,8 @@ fn handshake_ends_an_outage_although_another_relay_has_refused() {
     refuse_devices(&mut world.relays[0], Refusal::Overloaded { retry_after_ms: 5000 });
     world.relays[1..].iter_mut().for_each(|relay| relay.is_port_closed = true);
     let author = add_author(&mut world, LinkProfile::SLOW, &history, 0);
-    world.run_until(2 * PROMISE, |world| world.devices[author].replica.are_relays_unreachable);
+    world.run_for(4 * PROMISE);
+    assert!(world.devices[author].replica.are_relays_unreachable);
     world.relays[1].is_port_closed = false;
     world.run_until(PROMISE, |world| {
         world.get_connectivity(author).edge.is_some_and(|id| world.find_relay(id) == 1)
