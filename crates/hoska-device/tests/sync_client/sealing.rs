@@ -499,14 +499,15 @@ fn peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung() {
     world.relays.iter_mut().for_each(|relay| relay.handshake_cost = 1000 * PROMISE);
     world.cut_connections(author);
     world.run_for(2 * PROMISE);
+    let (timeout, mut max_wait) = (Duration::from_secs(11), Duration::ZERO);
     for _ in 0..20 {
         world.get_replica(author).groups_with_drafts.insert(history.topic);
-        let elapsed = world
-            .run_until(PROMISE * 3 / 2, |world| can_peers_stand_in(world, author, history.topic));
-        assert!(elapsed <= MAX_SYNC_AGE, "the wait leaves a LAN less than a second");
+        let is_ready = |world: &World| can_peers_stand_in(world, author, history.topic);
+        max_wait = max_wait.max(world.run_until(timeout, is_ready));
         world.get_replica(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(700));
     }
+    assert!(max_wait <= MAX_SYNC_AGE, "the wait leaves a LAN less than a second");
 }
 
 #[test]
