@@ -29,7 +29,7 @@ A later reviewer (a model) found four checks of membership too weak. Each queued
 `dropped` needs a notice or true report from a member's device that is not withdrawn. `removed` needs one from a user who outranks the target. In the goals test, the coalition authors `CutoffTime`, and no time may cover a
 late message. The first three showed nothing new; the goals test found [a bug](bug-void-ratification-unmarks-an-accomplice.md).
 
-Seed 2052000542 reported a lost feed entry whose `is_duplicate` had changed with a mark, as the API documents. It is [an open bug](bug-mark-rewrites-a-feed-entry.md).
+Seed 2052000542 reported a lost feed entry whose `is_duplicate` had changed with a mark, as the API documents. It was [a bug, now fixed](bug-mark-rewrites-a-feed-entry.md).
 
 **Not reached.** The exemptions of the black-box check (K85); the loosened
 failover bound (K86); scenarios that pass or fail with any change of timing (K88); 

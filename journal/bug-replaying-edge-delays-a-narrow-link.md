@@ -32,6 +32,6 @@ change, and before other changes of the sync client.
 |---|---|---|
 | `seed-1002003447` | 8, then 10 | A 2G uplink spreads its fragments over four connections, and repeats some. |
 | `seed-2000040970` | 0, then 2 | With a quota of 7 held events, a joiner's repeated fetches keep its honest relay from being compared. |
-| `seed-1000012285` | 0, then 2 | An invitation reaches a device late beside a paused relay and a one-way partition. The cause is not traced. |
+| `seed-1000012285` | 0, then 2 | An invitation reaches a device late beside a paused relay and a one-way partition. The cause is not traced. It passes its four seeds again, and is back in `regressions`. |
 
 `seed-892044` (0, then 3) and `late-behind-a-corrupting-relay-on-2g` (3 of 40 now) pass with their four seeds. In the first, queries wait behind two 8 KB publishes on a link that has just become 2G.

@@ -22,5 +22,5 @@ their receipts before the uplink had built a queue. Three remedies were weighed 
 | Refuse new catch-ups | Edges already refuse pages after 3 s. The events are saved and reachable, so a refused catch-up is late too. |
 
 **Tests.** That script is an expected failure. The full storms are `scenarios/*-storm.toml` and `t11-lossy-live.toml`, which CI does not run, because their results depend on
-the machine. K77 has the expected failure `upload_resumes_after_a_restart_of_the_relays`, and K81 has `operator/silent_address_family_is_not_avoided`.
+the machine. K77 has the expected failure `upload_resumes_after_a_restart_of_the_relays`. The script of K81, `operator/silent_address_family_is_not_avoided`, passes now.
 The simulator does not show K76: with commits of 8 s on every relay, neither a grant nor ten messages were late.

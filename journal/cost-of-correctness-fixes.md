@@ -28,4 +28,17 @@ The same method, with `442e8fd` against `dc83d4f`. Every check was clean. The fi
 | Device PSS p50, MiB | 3.3, 3.3, 3.3 | 3.4, 3.4, 3.4 | **3% more** |
 | Saturated fan-out, thousands of deliveries per relay CPU-second | 803, 761, 788 | 711, 698, 706 | **10% lower** |
 
-Against the figures of `f0017b5` above, which are from other runs, fan-out is 13% lower, and devices use 5% more CPU and 13% more memory.
+## All fixes
+
+The same method, with `f0017b5` against `599d5aa`, which has the last fix. Every check was clean.
+
+| Measure | `f0017b5` | `599d5aa` | Medians |
+|---|---|---|---|
+| Send-to-apply p99, ms | 11.0, 12.0, 11.5 | 11.1, 12.0, 11.3 | Ranges overlap |
+| Unblock, thousands of events/s | 118, 131, 116 | 89, 67, 82 | **31% lower** |
+| Catch-up, thousands of events/s | 105, 76, 92 | 99, 92, 87 | Ranges overlap |
+| Device CPU per delivery, µs | 556, 555, 553 | 602, 676, 640 | **15% more** |
+| Device PSS p50, MiB | 2.9, 2.9, 2.9 | 3.4, 3.4, 3.4 | **17% more** |
+| Saturated fan-out, thousands of deliveries per relay CPU-second | 831, 693, 795 | 643, 673, 699 | **15% lower**; ranges overlap |
+
+The storage that the invitations take on every relay was not measured at the size of the fleet.

@@ -331,12 +331,12 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 ## The browser test of a failed rename
 
 It failed once in CI, and in 4 of 36 repetitions. In all four, the rename was never queued: the device had gone offline before it used a relay, and
-then seals at once, as documented. The set-up now waits until it has joined. The assertions are the same. Nobody else has checked this change.
+then seals at once, as documented. The set-up now waits until it has joined. The assertions are the same.
 
 ## The limit of operator requests
 
 `unfinished_operator_requests_…` failed once in CI, because the 101st request was answered. It passed 72 repetitions under load. The inferred cause is that Nagle's algorithm
-held the signatures of the first 100. The test's sockets now disable it. The assertions are the same, and nobody else has checked this change.
+held the signatures of the first 100. The test's sockets now disable it. The assertions are the same.
 
 ## Four further replacements
 
@@ -348,3 +348,41 @@ Nobody but their author (a model) has checked these.
 | `unsaved_imports_stays_set_after_full_relays` | In `regressions` |
 | `file_that_expires_while_connected_downloads_forever` | A jump of the clock reconnects the reader, so the proposal would pass without the fix. The directory is now confirmed before the only jump, and a sweep that precedes the reader's start is an error. It fails with f0017b5. |
 | `corrupt_record` | Later rotations leave no early message protected, so the proposed set-up would select none. The self-test now adds an expiry after the record's end, and removes one message of the current epoch and one with a reply. Both are detected with seed 902. |
+
+## Changes from `8f91eb7` to `0226e6a`
+
+A model that wrote none of them read the changes to existing tests, checkers, scenarios and scripts, but not the content of the fixtures.
+It ran nothing, so the defects are not reproduced. All replacements are applied, the last for one script; the reviewer has not seen the final form of the first or of the history rules.
+
+### Weaker
+
+| Test | Change | Defect that it misses | Replacement |
+|---|---|---|---|
+| `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung` | Now `should_panic`, with a limit of 15 s. Its fix leaked and was undone; the README lists the bug. | The first late draft ends the test, so later drafts and the documented 10.8 s are unchecked. | Limit each of the 20 waits to 11 s, and assert the old bound on the longest after the loop. |
+| `key_of_a_removed_member_does_not_readmit_a_revived_device`, `admit_by_removed_member` | Another admin makes the removal, instead of the user's own phone | An admission by a member whom the own phone has removed. A new test covers only a recovery that is followed by a reset. | Run that test without the reset too, and with a revived device. |
+| History rule `operations` | Any state may follow `failed` after an exclusion | A failed send that disappears or changes its event ID | Exempt it only if it had no event ID and does not become absent. |
+| History rule `operations` | A send may fail as closed if any call closes its group | A failure before that call | Require that the call precedes the failure. |
+| History rule `receipts` | A restored user owes no acknowledgment unless `/receipts` lists it | A readmitted user who is missing from the recipients of later messages | Exempt only messages whose key lacks the latest restoration in its past. |
+| `catching_up_home_saves_without_the_invitation` and three other fixed scripts | They left `racy` or `failing`, and were not in `regressions` | A regression that only real processes show. Each fix has a Rust test. | The first, which lost saved messages, is in `regressions` since `2b980b4`. |
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| The browser test of a failed rename (`8f91eb7`) | The wait establishes the precondition of a queued rename. The assertions are the same. |
+| `unfinished_operator_requests_…` (`cee197a`) | Same count and assertions. It changes timing after a failure whose cause is only inferred, and the test still does not wait until the relay has counted 100 requests. |
+| History rule `requests` skips a cancelled addition | The workload had no such call before. Only a later, successful or unanswered cancellation by the same store counts. |
+| The history recorder | It has further faults, probes and seven rules, and all rules also run before the probes. A seed now gives another workload. `full` shrinks a running device's disk, and no longer kills the device afterwards. |
+| `is_admitted`, `quota_hides_the_reserve`, `corrupt_record`, `check_not_marked` | Stricter |
+| `file_that_expires_while_connected_downloads_forever`, `joiner_misses_a_saved_offline_exclusion` | Only the set-up waits differently. |
+| `home_that_is_catching_up_signs_only_with_the_invitation` | It no longer forbids a receipt during the scan. It kills the home at its first receipt and requires the invitation, which is the promise. |
+| The simulator merges the log of a contact that revokes its recipient | The engine's `is_revoked` triggers it, but the model's log must still have the revocation. |
+| The observer calls `serve_peers` | It sees more events. |
+| `stand_ins_save_a_joiners_reply_…` | The bound is still 10 s. |
+| `edited_draft_needs_consent_…` | The field became optional, and the test passes the same empty list. |
+| `returning_device_reports_…`, `full_store_keeps_the_parent_…` | A removal now writes a recovery entry. The count is still exact, and the import has all events of the group. |
+| `build_archive`, store version 6, `Endpoint`, `.ci/run` | Set-up only |
+| Three scenarios of `open-violations` and two of `known-failures` move to `regressions` | Same seeds and steps. `seed-81874` is still 0.3 s late with 1 of 32 seeds, which CI does not run. |
+| Three `should_panic` tests must now pass | Stricter. `revived_device_returns_…` moved to another file; no test was deleted. |
+| The removed or narrowed rows of the README | Each has a fix and a test or script. The test of a later added relay uses an invitation, not a link. |
+| Fixtures | Those of versions 1 to 5 are untouched. Version 6 and two separate files of version 3 are new, and version 6 was written twice. |

@@ -123,6 +123,14 @@ class History:
             else "unknown"
         )
 
+    def lacks_restoration(self, user_id, event_id):
+        """Return whether a `restore` change of `user_id` is outside the past of `event_id`'s key.
+        Of concurrent changes, each counts as the last.
+        """
+        past = self.get_past(self.get_key(event_id))
+        restorations = self.get_changes(self.events[event_id]["group_id"], user_id, "restore")
+        return any(not past & self.bits[i] for i in restorations)
+
     def get_saved_sends(self):
         for send in self.sends.values():
             if saved := next((state for state in send["states"] if state[1] == "saved"), None):
@@ -342,7 +350,12 @@ def check_operations(history):
             yield f"{label} has two operations for one idempotency key"
         for earlier, later in itertools.pairwise(states):
             # docs/api.md: a failed send is queued again if its sender's exclusion is void.
-            if earlier[1] == "failed" and history.get_exclusion_times(store, send["group_id"]):
+            if (
+                earlier[1] == "failed"
+                and not earlier[2]
+                and later[1] != "absent"
+                and history.get_exclusion_times(store, send["group_id"])
+            ):
                 history.statistics["failed sends that were queued again"] += 1
             elif ranks[later[1]] < ranks[earlier[1]] or (earlier[2] and earlier[2] != later[2]):
                 yield f"{label} went from {earlier[1:3]} to {later[1:3]}"
@@ -359,19 +372,23 @@ def check_operations(history):
         )
         if is_unsent and send["marker"] in shown_markers:
             yield f"{label} was cancelled, refused or failed, and is shown"
-        is_closed = (
-            any(
-                call["action"] == "close" and call["group_id"] == send["group_id"]
-                for call in (history.calls if "failed_text_hash" in send else ())
+        failures = [state for state in states if state[1] == "failed"]
+        is_closed = all(
+            "closed" in (failure[4] or "")
+            and any(
+                call["action"] == "close"
+                and call["group_id"] == send["group_id"]
+                and call["time"] < failure[0]
+                for call in history.calls
             )
-            and "closed" in states[-1][4]
+            for failure in failures
         )
         if (
             "failed_text_hash" in send
             and not is_closed
             and not history.get_exclusion_times(store, send["group_id"])
         ):
-            yield f"{label} failed without an exclusion: {states[-1][4]}"
+            yield f"{label} failed without an exclusion: {failures[0][4]}"
 
 
 @register_rule("C6 A13 S16 M4 M19 M23 B13")
@@ -1220,7 +1237,7 @@ def check_receipts(history):
                     # A user who was dropped at the seal reads the message but is no recipient.
                     if (
                         recipients is not None
-                        and history.get_changes(group_id, reader["user_id"], "restore")
+                        and history.lacks_restoration(reader["user_id"], message["event_id"])
                         and all(r["user_id"] != reader["user_id"] for r in recipients)
                     ):
                         continue
@@ -1781,8 +1798,8 @@ def corrupt_record(history, rule):
     elif rule == "deadline":
         next(e for e in entries if e not in own)["time"] += 10_000
     elif rule == "probes":
-        send["is_probe"] = True
-        store["feed"].remove(entry)
+        saved[own[-1]["event_id"]]["is_probe"] = True
+        store["feed"].remove(own[-1])
     elif rule == "full_device":
         fault = {"kind": "device-full", "nodes": [store["device"]], "end": 1e17}
         history.record["faults"].append(fault | {"start": history.record["start"]})

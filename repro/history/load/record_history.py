@@ -1160,7 +1160,7 @@ class Recorder:
         for relay in set(self.network.relays) - set(survivors):
             relay.process.kill()
         self.start_device(self.witness)
-        time.sleep(14 if self.arguments.survivors else 8)
+        time.sleep((14 if self.arguments.survivors else 8) + 60 * self.arguments.max_round_trip)
         self.take_snapshot(self.witness)
         for send in self.record["sends"]:
             send.pop("body"), send.pop("file", None)
