@@ -10,5 +10,5 @@ Rank 2. Status: open, not attempted. The causes are not traced, and may differ.
 | `revived-device-stays-pending-95001754` | A user is removed twice, resets on a revoked device, and is added again. That device stays `device_pending`. | 4, 6 before shrinking |
 | `creator-stays-dropped-3095001758` | Two copies of a creator's device leave, and its offline device revokes them. That device shows `dropped`, against the model. | 3, 2 before shrinking |
 
-Seeds 3074100446, 3074100468 and 3082000324 also left a send queued, and were not shrunk.
-The [final history check](final-history-check.md) saw a wrong `dropped` on a revived device on real processes.
+Seeds 95002876, 3074100446, 3074100468 and 3082000324 also left a send queued, and were not shrunk.
+The [final history check](final-history-check.md) saw a wrong `dropped` on a revived device on real processes, which may be a regression since `cee197a`.

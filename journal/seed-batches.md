@@ -78,7 +78,7 @@ At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke a
 A batch of 100,000 seeds at `442e8fd` was stopped after about 18,000 of the mishaps, because it slowed other tests. It showed that
 every read can fail on a full disk, and a [publish that is repeated whole](bug-oversized-publish-is-repeated-whole.md) came from an older seed.
 
-At `212c7c0`, 7 of 10,000 seeds broke a promise other than the ten seconds. In six, a send or a grant stays queued: 72001165, 3072000412, 3072001509, 3072001733,
+At `212c7c0`, 18 of 10,000 seeds were late, and 7 broke a promise other than the ten seconds. In six, a send or a grant stays queued: 72001165, 3072000412, 3072001509, 3072001733,
 3072002349 and 3072002461. Two were shrunk, and [wait for an announced leave](bug-newer-member-misses-a-stale-exclusion.md). The seventh is [3072000071](bug-former-member-is-shown-as-dropped.md).
 
 | Late seed | Cause in its shrunk scenario |
