@@ -3,24 +3,24 @@
 //! [`Engine`] owns the store and performs every operation without touching the network.
 //! [`Device`] runs an engine on a thread and synchronizes it with relays and other devices.
 
-mod engine;
-mod error;
-pub mod model;
-mod photo;
-pub mod replica;
 mod runtime;
-pub mod sync;
-pub mod text;
-mod thread_pool;
 pub mod transfer;
 
-pub use engine::backup::BackupSecret;
-pub use engine::{
+/// The values that applications pass to a device and get from it.
+pub mod model {
+    pub use hoska_base::model::*;
+    pub use hoska_input::NewFile;
+}
+
+pub use hoska_base::{Error, ErrorCategory};
+pub use hoska_core::backup::BackupSecret;
+pub use hoska_core::{
     Admission, Committed, DeletionCursor, Engine, Environment, ExportCursor, GroupCommitter,
     Limits, STORE_FORMAT_VERSION, StagedStore, UsageScan,
 };
-pub use error::{Error, ErrorCategory};
 pub use hoska_group::UserLog;
+pub use hoska_input::text;
+pub use hoska_sync as sync;
 pub use runtime::{
     ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,
     look_up_recovered_user,

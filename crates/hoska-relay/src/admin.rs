@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use hoska_wire::tcp::resolve_address;
+use hoska_net::tcp::resolve_address;
 use hoska_wire::{Network, RelayEntry, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;

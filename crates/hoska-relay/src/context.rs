@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
+use crate::edge::Quotas;
 use crate::endpoint::Time;
 use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
-use crate::shard::Quotas;
 
 #[cfg(feature = "test-hooks")]
 type OmissionFilter = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;

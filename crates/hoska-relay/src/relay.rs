@@ -10,14 +10,14 @@ use hoska_wire::{RelayId, SignedDirectory};
 use crate::admin::RelayStatus;
 use crate::config::Limits;
 use crate::context::Context;
+use crate::edge::Shard;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
 };
-use crate::holder::Holder;
 use crate::message::{HolderInput, Message, RouterInput};
 use crate::reader;
+use crate::replication::Holder;
 use crate::router::Router;
-use crate::shard::Shard;
 use crate::storage::{Storage, StorageError};
 use crate::store::Store;
 use crate::topology::Topology;

@@ -4,8 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_net::{tcp, tls};
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{RelayEntry, codec, tcp, tls};
+use hoska_wire::{RelayEntry, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_net::tls;
 use hoska_relay::admin::{self, AdminError};
 use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
@@ -20,7 +21,7 @@ use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, 
 use hoska_wire::query::Query;
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{
-    Class, Credential, Directory, Envelope, Network, RelayEntry, SignedDirectory, Topic, tls,
+    Class, Credential, Directory, Envelope, Network, RelayEntry, SignedDirectory, Topic,
 };
 use support::client::{
     Client, RunningRelay, TIMEOUT, create_network, load_config, wait_for_status, wait_until_ready,

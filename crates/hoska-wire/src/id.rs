@@ -168,7 +168,7 @@ pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], ParseIdError> {
     Ok(bytes)
 }
 
-/// Serializes a byte array like an identifier, for `#[serde(with = "hoska_wire::id")]`.
+/// Serializes a byte array like an identifier, for `#[serde(with = "crate::id")]`.
 pub fn serialize<S: Serializer, const N: usize>(
     bytes: &[u8; N],
     serializer: S,

@@ -18,13 +18,7 @@ pub mod placement;
 pub mod query;
 mod receipt;
 pub mod reconcile;
-#[cfg(feature = "tls")]
-mod resolver;
 pub mod signature;
-#[cfg(feature = "tls")]
-pub mod tcp;
-#[cfg(feature = "tls")]
-pub mod tls;
 
 pub use digest::{Digest, Fingerprint};
 pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};

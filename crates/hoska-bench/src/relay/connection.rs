@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::BytesMut;
+use hoska_net::tls;
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal, RelayFrame};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{Envelope, Network, RelayEntry, codec, tls};
+use hoska_wire::{Envelope, Network, RelayEntry, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::sync::Time;
+use hoska_sync::Time;
 
 /// The most time that one step of the client adds to the clock. Sockets are not polled during a
 /// step, so a long commit would otherwise expire the timeouts of healthy connections. A much lower

@@ -30,7 +30,7 @@ impl Connector for TcpConnector {
     fn connect(&self, address: &str) -> ConnectFuture {
         let address = address.to_owned();
         Box::pin(async move {
-            let stream = hoska_wire::tcp::connect(&address).await?;
+            let stream = hoska_net::tcp::connect(&address).await?;
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use hoska_wire::Topic;
 
 use super::writer::Reply;
-use crate::Engine;
-use crate::sync::Time;
+use hoska_core::Engine;
+use hoska_sync::Time;
 
 /// A comparison takes less, even over 2G.
 const MAX_DELAY: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use mdns_sd::{IfKind, ServiceDaemon, ServiceEvent, ServiceInfo};
 use tokio::sync::mpsc;
 
-use crate::sync::lan::Peers;
+use hoska_sync::lan::Peers;
 
 const SERVICE_TYPE: &str = "_hoska._tcp.local.";
 /// Bounds the memory that unauthenticated announcements take. [`Peers`] bounds their dials.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hoska_net::tls;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::tls;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
@@ -15,9 +15,9 @@ use super::StartError;
 use super::connector::Connector;
 use super::discovery::Discovery;
 use super::sockets::{SecureStream, SocketEvent, Sockets};
-use crate::Engine;
-use crate::sync::Time;
-use crate::sync::lan::{LAN_PROTOCOL, PeerIdentity, Peers};
+use hoska_core::Engine;
+use hoska_sync::Time;
+use hoska_sync::lan::{LAN_PROTOCOL, PeerIdentity, Peers};
 
 /// Labels the TLS exporter (RFC 8446, section 7.5) from which topic tags derive.
 const BINDING_LABEL: &[u8] = b"EXPORTER-hoska v1 lan binding";

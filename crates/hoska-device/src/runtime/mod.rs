@@ -1,4 +1,4 @@
-//! Runs an [`Engine`] and its [`Client`](crate::sync::Client) on one thread with real sockets.
+//! Runs an [`Engine`] and its [`Client`](hoska_sync::Client) on one thread with real sockets.
 
 mod clock;
 mod connector;
@@ -24,11 +24,12 @@ pub use self::lan::LanOptions;
 pub use self::recovery::look_up_recovered_user;
 use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
 use self::writer::{Command, Reply, Writer};
-use crate::engine::backup::write_backup;
-use crate::model::{DeviceId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId};
-use crate::replica::LookupOutcomes;
-use crate::sync::{Connectivity, Precondition};
-use crate::{Engine, Error};
+use hoska_base::Error;
+use hoska_base::model::{DeviceId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId};
+use hoska_core::Engine;
+use hoska_core::backup::write_backup;
+use hoska_sync::store::LookupOutcomes;
+use hoska_sync::{Connectivity, Precondition};
 
 /// How a [`Device`] uses the network.
 #[derive(Clone)]

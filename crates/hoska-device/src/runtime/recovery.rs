@@ -4,8 +4,9 @@ use hoska_group::UserLog;
 use hoska_wire::Network;
 
 use super::{Device, DeviceOptions, StartError};
-use crate::model::DeviceId;
-use crate::{Engine, Environment, Error, StagedStore};
+use hoska_base::Error;
+use hoska_base::model::DeviceId;
+use hoska_core::{Engine, Environment, StagedStore};
 
 /// Returns the log of the user of `recovery_key` as relays show it within five seconds, for
 /// [`Engine::recover_checked_user`]. The user is present now, so its resets precede the recovery

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, BytesMut};
+use hoska_net::{tcp, tls};
+use hoska_wire::RelayEntry;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{RelayEntry, tcp, tls};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::{ConnectFuture, Connector, Stream};
 use super::progress::ProgressStream;
-use crate::sync::lan::LAN_PROTOCOL;
-use crate::sync::{ConnectionId, Transport};
+use hoska_sync::lan::LAN_PROTOCOL;
+use hoska_sync::{ConnectionId, Transport};
 
 /// The most bytes read from one connection between two commits. The rest stays in the socket, which
 /// applies backpressure to the sender.

@@ -1,8 +1,9 @@
 //! Measures and frees storage in steps, between which deliveries and other calls continue.
 
 use super::Device;
-use crate::model::{Deletion, StorageUsage};
-use crate::{DeletionCursor, Engine, Error, UsageScan};
+use hoska_base::Error;
+use hoska_base::model::{Deletion, StorageUsage};
+use hoska_core::{DeletionCursor, Engine, UsageScan};
 
 impl Device {
     /// Reads the whole store to measure its parts.

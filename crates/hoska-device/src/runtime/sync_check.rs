@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Device;
-use crate::sync::Precondition;
-use crate::{Engine, Error};
+use hoska_base::Error;
+use hoska_core::Engine;
+use hoska_sync::Precondition;
 
 /// Exceeds the time after which relays count as unreachable.
 pub(super) const SYNC_TIMEOUT: Duration = Duration::from_secs(12);

@@ -14,10 +14,11 @@ use super::delayed_replies::DelayedReplies;
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
-use crate::model::Sequence;
-use crate::replica::Replica;
-use crate::sync::{Client, Connectivity, Precondition, WaitCallback};
-use crate::{Committed, Engine, Error, GroupCommitter};
+use hoska_base::Error;
+use hoska_base::model::Sequence;
+use hoska_core::{Committed, Engine, GroupCommitter};
+use hoska_sync::store::Replica;
+use hoska_sync::{Client, Connectivity, Precondition, WaitCallback};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
 const COMMAND_QUEUE_LENGTH: usize = 256;
@@ -283,7 +284,7 @@ impl Writer {
             connectivity.lan_address = lan.listen_address.map(|address| address.to_string());
             connectivity.lan_peer_count = lan.peers.count_peers();
         }
-        connectivity.last_error = connectivity.last_error.map(crate::text::describe_error);
+        connectivity.last_error = connectivity.last_error.map(hoska_input::text::describe_error);
         self.connectivity.send_replace(connectivity);
     }
 

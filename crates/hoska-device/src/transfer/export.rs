@@ -3,9 +3,11 @@
 use hoska_wire::Envelope;
 
 use super::line::{MAX_NUMBER, Position, compute_network_id, encode_fields};
-use crate::model::Sequence;
-use crate::replica::Replica;
-use crate::{Device, Engine, Error, ExportCursor};
+use crate::Device;
+use hoska_base::Error;
+use hoska_base::model::Sequence;
+use hoska_core::{Engine, ExportCursor};
+use hoska_sync::store::Replica;
 
 const MAX_PREPARATION_STEPS: usize = 1000;
 

@@ -10,8 +10,9 @@ use super::completeness::{Completeness, Verdict};
 use super::export::read_network_id;
 use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
 use super::report::{Defect, ImportReport, InvalidLine};
-use crate::model::ImportCounts;
-use crate::{Device, Error, ErrorCategory};
+use crate::Device;
+use hoska_base::model::ImportCounts;
+use hoska_base::{Error, ErrorCategory};
 
 /// The most invalid lines that an [`ImportReport`] describes. All of them are counted.
 pub const MAX_REPORTED_LINES: usize = 20;

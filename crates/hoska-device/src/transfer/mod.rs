@@ -5,13 +5,12 @@
 
 mod completeness;
 mod export;
-mod file;
 mod import;
 mod line;
 mod report;
 
 pub use export::Exporter;
-pub use file::VerifiedFile;
+pub use hoska_store::VerifiedFile;
 pub use import::{Importer, MAX_REPORTED_LINES};
 pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
 pub use report::{Defect, DefectKind, ImportReport, InvalidLine};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::completeness::Verdict;
-use crate::model::ImportCounts;
+use hoska_base::model::ImportCounts;
 
 /// The outcome of an import.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_device::{DeletionCursor, Error};
 use hoska_wire::Class;
 

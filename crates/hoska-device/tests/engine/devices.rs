@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_group::{DeviceSecrets, MAX_LOG_ENTRIES};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -123,7 +123,7 @@ fn revoked_device_learns_of_it_and_refuses_sends() {
 
 #[test]
 fn removed_device_stops_following_the_group_until_it_is_invited_again() {
-    use hoska_device::replica::TopicMode::{Archived, Subscribed};
+    use hoska_device::sync::store::TopicMode::{Archived, Subscribed};
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     let get_mode = |peer: &mut Peer| {

@@ -1,7 +1,7 @@
 //! Removals, leaves and revocations by devices that lack some of their target's events.
 
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_wire::Envelope;
 
 use crate::support::{Peer, build_message};

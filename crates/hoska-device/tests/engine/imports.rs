@@ -2,7 +2,7 @@
 
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
-use hoska_device::replica::{Presence, Replica};
+use hoska_device::sync::store::{Presence, Replica};
 
 use crate::support::{Peer, withhold};
 

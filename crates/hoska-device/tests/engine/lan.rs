@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_device::model::{AttachmentContent, NewFile, NewMessage};
-use hoska_device::replica::Replica;
 use hoska_device::sync::lan::{PeerIdentity, Peers};
+use hoska_device::sync::store::Replica;
 use hoska_device::sync::{ConnectionId, Time, Transport};
 use hoska_wire::Class;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_device::model::*;
-use hoska_device::replica::{Replica, Request, TopicMode};
+use hoska_device::sync::store::{Replica, Request, TopicMode};
 
 use crate::support::Peer;
 

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::model::*;
-use hoska_device::replica::{Presence, Replica, Request};
+use hoska_device::sync::store::{Presence, Replica, Request};
 use hoska_wire::{Class, Envelope, Seal};
 
 use crate::support::{Peer, build_message, withhold};

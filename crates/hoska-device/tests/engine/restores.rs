@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_device::Environment;
 use hoska_device::model::*;
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_wire::{Class, Envelope};
 
 use crate::support::{Peer, build_environment, build_message};

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::UNIX_EPOCH;
 
 use hoska_device::model::*;
-use hoska_device::replica::{LookupOutcome, Replica, SyncTime};
+use hoska_device::sync::store::{LookupOutcome, Replica, SyncTime};
 use hoska_device::{Engine, Environment, Limits};
 use hoska_group::{DeviceSecrets, Notice};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;

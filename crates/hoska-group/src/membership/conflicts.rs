@@ -3,10 +3,10 @@
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{Change, ChangeIndex};
 use super::objection::Origin;
 use crate::control::Role;
 use crate::identity::{UserId, UserLog};
+use crate::membership::change_log::{Change, ChangeIndex};
 
 impl Evaluation<'_> {
     /// Returns true if `user` is the creator, and a member only because it has disowned the demotion

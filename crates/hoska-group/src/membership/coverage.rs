@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::ledger::{ChangeIndex, Ledger};
 use super::objection::{Exclusion, Origin};
 use crate::identity::{DeviceTable, Revocation, UserLog};
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{ChangeIndex, Ledger};
 
 pub(super) struct Coverage<'a> {
     ledger: &'a Ledger,

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, RemovalRecord};
 use super::objection::{Exclusion, Leniency, Origin};
 use crate::amendment::ExclusionId;
 use crate::identity::{Author, DeviceId, LastSeen, UserId};
+use crate::membership::change_log::{ChangeIndex, RemovalRecord};
 
 /// What one removal or revocation vouches for. The default covers nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

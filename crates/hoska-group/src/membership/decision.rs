@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{Change, ChangeIndex, CutoffRecord, Grant};
 use super::objection::{Exclusion, Leniency, Origin};
 use crate::amendment::{Amendment, ExclusionId};
 use crate::control::Role;
 use crate::identity::UserId;
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{Change, ChangeIndex, CutoffRecord, Grant};
 
 /// How much of a group a device knows to be current, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, Grant, Ledger, RemovalRecord};
 use super::objection::Origin;
 use crate::control::Role;
 use crate::identity::{Author, Contact, UserId};
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{ChangeIndex, Grant, Ledger, RemovalRecord};
 
 /// A user whose grant is void, or whose removal is.
 #[derive(Clone, Debug, PartialEq, Eq)]

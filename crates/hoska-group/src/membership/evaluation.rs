@@ -7,11 +7,11 @@ use std::rc::Rc;
 use hoska_wire::EventId;
 
 use super::coverage::Coverage;
-use super::ledger::{CREATE_INDEX, ChangeIndex, Grant, Ledger, RemovalRecord};
 use super::objection::{Exclusion, Leniency};
 use crate::control::Role;
 use crate::identity::{Author, DeviceKeys, Generation, UserId, UserLog};
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{CREATE_INDEX, ChangeIndex, Grant, Ledger, RemovalRecord};
 
 /// The state that a causally closed set of changes gives, computed on demand.
 pub(crate) struct Evaluation<'a> {

@@ -2,8 +2,8 @@
 
 use hoska_wire::EventId;
 
-use super::ledger::{ChangeIndex, Ledger};
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{ChangeIndex, Ledger};
 
 impl Ledger {
     /// Lists the creator's leaves and demotions of itself that count in `past`.

@@ -3,6 +3,7 @@
 //! A *change* is a control event that can alter membership: a create or membership event, or a key
 //! event that carries user logs. Plain rotations are not changes, so they cost nothing here.
 
+mod change_log;
 mod conflicts;
 mod coverage;
 mod cutoff;
@@ -10,17 +11,16 @@ mod decision;
 mod dropped;
 mod evaluation;
 mod handover;
-mod ledger;
 mod objection;
 mod permission;
 mod recording;
 mod succession;
 mod view;
 
+pub(crate) use crate::membership::change_log::Ledger;
 pub use cutoff::Cutoff;
 pub(crate) use decision::RatificationPlan;
 pub use decision::{Decision, SyncProgress};
 pub use dropped::{Absence, DroppedUser};
 pub(crate) use evaluation::Evaluation;
-pub(crate) use ledger::Ledger;
 pub use view::{KeyView, Member, RosterEntry, View};

@@ -9,9 +9,9 @@ use std::rc::Rc;
 
 use super::Evaluation;
 use super::coverage::Coverage;
-use super::ledger::{ChangeIndex, Ratification, RemovalRecord};
 use crate::amendment::ExclusionId;
 use crate::identity::{Generation, UserId};
+use crate::membership::change_log::{ChangeIndex, Ratification, RemovalRecord};
 
 /// A removal, leave, demotion, revocation or reset.
 #[derive(Clone, Debug)]

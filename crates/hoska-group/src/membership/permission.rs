@@ -6,13 +6,13 @@ use hoska_wire::EventId;
 use hoska_wire::signature::Signature;
 
 use super::Evaluation;
-use super::ledger::{CREATE_INDEX, Grant, Rank};
 use crate::amendment::Amendment;
 use crate::control::{
     CREATOR_LEAVE_CONTEXT, ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Operation, Role,
 };
 use crate::error::Rejection;
 use crate::identity::{Author, Contact, DeviceKeys, UserId, UserLog};
+use crate::membership::change_log::{CREATE_INDEX, Grant, Rank};
 
 impl<'a> Evaluation<'a> {
     /// Checks the author, operation and signatures of `event` against this past, which for a key

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{
-    Change, ChangeIndex, CutoffRecord, Grant, Ledger, Ratification, RemovalRecord, UserRecord,
-};
 use crate::amendment::Amendment;
 use crate::control::{ControlEvent, MAX_NAME_LENGTH, Operation, Role};
 use crate::identity::{Contact, UserId, UserLog};
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{
+    Change, ChangeIndex, CutoffRecord, Grant, Ledger, Ratification, RemovalRecord, UserRecord,
+};
 
 impl Ledger {
     /// Records a valid `event` that follows the changes in `past`. Returns the changes of its view.

@@ -8,12 +8,12 @@
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::ledger::{ChangeIndex, Ledger};
 use super::objection::{Exclusion, Origin};
 use crate::amendment::ExclusionId;
 use crate::control::Role;
 use crate::identity::UserId;
 use crate::index_set::IndexSet;
+use crate::membership::change_log::{ChangeIndex, Ledger};
 
 impl Evaluation<'_> {
     /// Returns the most senior member, if the group is open and has no admin.

@@ -7,10 +7,10 @@ use hoska_wire::Topic;
 use hoska_wire::placement::get_partition;
 
 use super::Router;
-use super::ledger::{HolderStatus, Ledger};
 use super::routes::Role;
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer, ShardInput};
+use crate::router::digest_tracker::{HolderStatus, Ledger};
 
 /// A home that is full or catching up keeps thousands of ledgers active, so they skip most ticks.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(200);

@@ -8,8 +8,9 @@ mod admission;
 mod checkpoints;
 mod completeness;
 mod delivery;
+mod digest_tracker;
 mod directories;
-mod ledger;
+mod fallback_receipts;
 mod link;
 mod link_output;
 mod outages;
@@ -21,7 +22,6 @@ mod reports;
 mod root_cache;
 mod routes;
 mod serving;
-mod stand_in_receipts;
 mod subscriptions;
 mod uploads;
 
@@ -43,7 +43,6 @@ use self::reports::Reports;
 use self::root_cache::RootCache;
 use self::routes::Route;
 use self::serving::Serving;
-use self::stand_in_receipts::WithheldReceipt;
 use self::uploads::PendingCopy;
 use crate::context::Context;
 use crate::endpoint::{
@@ -52,6 +51,7 @@ use crate::endpoint::{
 };
 use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
 use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
+use crate::router::fallback_receipts::WithheldReceipt;
 use crate::topology::{Topology, iter_partitions};
 
 /// For this long after a start, a missing link is more likely late than failed.

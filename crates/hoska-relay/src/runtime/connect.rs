@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use hoska_wire::tls::{self, DEVICE_PROTOCOL};
-use hoska_wire::{RelayId, tcp};
+use hoska_net::tcp;
+use hoska_net::tls;
+use hoska_net::tls::DEVICE_PROTOCOL;
+use hoska_wire::RelayId;
 use parking_lot::Mutex;
 use rustls::server::Acceptor;
 use rustls::{AlertDescription, ServerConfig};

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hoska_net::tls;
+use hoska_wire::SignedDirectory;
 use hoska_wire::signature::{PublicKey, Signature};
-use hoska_wire::{SignedDirectory, tls};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};

@@ -24,8 +24,7 @@ impl TlsStream {
         session: impl Into<rustls::Connection>,
     ) -> io::Result<Self> {
         let mut session = Box::new(session.into());
-        let peer_key =
-            hoska_wire::tls::get_peer_key(&session).ok_or(ErrorKind::PermissionDenied)?;
+        let peer_key = hoska_net::tls::get_peer_key(&session).ok_or(ErrorKind::PermissionDenied)?;
         // The caller writes only while nothing is pending, which bounds the buffer.
         session.set_buffer_limit(None);
         socket.set_nodelay(true)?;

@@ -14,11 +14,11 @@ use super::mailbox::BlockingMailbox;
 use super::read_queue::{READER_COUNT, ReadQueue};
 use super::uplink::Uplink;
 use crate::context::Context;
+use crate::edge::Shard;
 use crate::endpoint::Time;
-use crate::holder::Holder;
 use crate::reader;
+use crate::replication::Holder;
 use crate::router::Router;
-use crate::shard::Shard;
 use crate::store::Store;
 use crate::topology::Topology;
 

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_net::tls;
 use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::{RelayConfig, ServeError, admin};
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, RelayFrame};
-use hoska_wire::{Network, RelayEntry, codec, tls};
+use hoska_wire::{Network, RelayEntry, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;

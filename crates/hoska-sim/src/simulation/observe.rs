@@ -1,7 +1,7 @@
 //! Reads what a device has committed, right after each time that it has run.
 
 use hoska_device::model::{Change, EventId, FeedEntry, MAX_PAGE_LENGTH, OperationState};
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_device::{Committed, Engine, Error};
 
 use super::Simulation;

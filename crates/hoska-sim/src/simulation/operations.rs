@@ -4,8 +4,8 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use hoska_device::model::{DeviceId, NewGroup, Role, UserId};
-use hoska_device::replica::LookupOutcomes;
 use hoska_device::sync::Precondition;
+use hoska_device::sync::store::LookupOutcomes;
 use hoska_device::{Admission, Engine, Error};
 use hoska_wire::{Envelope, Topic};
 use rand::RngExt;

@@ -1,6 +1,6 @@
 //! A user who is added while its removal or leave is void and undecided can still get what it missed.
 
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_group::{Author, Request, RequestKind};
 
 use super::*;

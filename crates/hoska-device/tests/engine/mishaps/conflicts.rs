@@ -1,6 +1,6 @@
 //! Concurrent changes whose outcome a device repairs or reports.
 
-use hoska_device::replica::{PeerReplica, Replica};
+use hoska_device::sync::store::{PeerReplica, Replica};
 use hoska_wire::Class;
 
 use super::*;

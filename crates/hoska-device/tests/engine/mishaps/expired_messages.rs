@@ -1,6 +1,6 @@
 //! Devices that lack what relays have deleted after their retention period.
 
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Class, Digest, Directory, Envelope, Network};

@@ -1,7 +1,7 @@
 //! Users and devices are told when they are no longer live, and senders who has their messages.
 
 use hoska_device::DeletionCursor;
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_group::{Contact, DeviceSecrets, Notice, RemovalReport, seal_notice};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

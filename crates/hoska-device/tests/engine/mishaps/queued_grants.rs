@@ -1,6 +1,6 @@
 //! A grant, link or removal from all groups waits for what relays know, or is repeated after it.
 
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 use hoska_device::{Admission, Error};
 use hoska_wire::Class;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_device::replica::{LookupOutcome, Presence, Replica, Request, TopicMode};
+use hoska_device::sync::store::{LookupOutcome, Presence, Replica, Request, TopicMode};
 use hoska_group::RevocationInbox;
 use hoska_wire::{Class, Envelope, EventId};
 

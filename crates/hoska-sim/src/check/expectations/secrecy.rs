@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 
 use super::calls::{get_author, iter_grants, list_saved_events};
 use crate::Simulation;

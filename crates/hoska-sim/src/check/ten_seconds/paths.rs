@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hoska_device::replica::Replica;
+use hoska_device::sync::store::Replica;
 
 use super::start_times::StartTimes;
 use crate::scenario::Node;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use hoska_wire::tls;
+use hoska_net::tls;
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConnection, SignatureScheme};

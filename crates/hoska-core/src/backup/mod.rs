@@ -1,0 +1,151 @@
+//! Encrypted backups, written in chunks between which the engine works. See `journal/backups.md`.
+//!
+//! In WAL mode, only a checkpoint writes to the database file. After one checkpoint, and for as
+//! long as further ones are suspended, that file is therefore a consistent snapshot.
+
+pub(super) mod copies;
+mod encryption;
+mod integrity;
+mod restore;
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hoska_wire::EventId;
+
+pub(crate) use self::encryption::BackupRecipient;
+pub use self::encryption::BackupSecret;
+use crate::Engine;
+use hoska_base::Error;
+use hoska_store::VerifiedFile;
+use hoska_store::database;
+use hoska_store::database::FILE_NAME;
+
+const BACKUP_FILE_NAME: &str = "device.db.age";
+const CHUNK_SIZE: u64 = 1 << 20;
+const HAS_RECOVERY_KEY: &str = "the store has the recovery key until the first sync after a recovery \
+    or reset; connect first, or make the backup without a passphrase";
+
+/// The engine's side of backups.
+pub(super) struct BackupSource {
+    path: PathBuf,
+    /// Closing any descriptor of the database releases this process's lock on it, so this one stays
+    /// open until the connection has closed.
+    file: Option<File>,
+    /// Has a second owner while a [`Snapshot`] exists.
+    lease: Arc<()>,
+}
+
+/// Keeps the database file unchanged until its last clone is dropped.
+#[derive(Clone)]
+pub struct Snapshot {
+    path: PathBuf,
+    _lease: Arc<()>,
+}
+
+impl Snapshot {
+    /// Reads the whole snapshot without the engine. It fails if the database is damaged, and lists
+    /// damaged events.
+    pub fn check_integrity(&self) -> Result<Vec<EventId>, Error> {
+        integrity::check_snapshot(&self.path)
+    }
+}
+
+impl BackupSource {
+    pub fn new(directory: &Path) -> Self {
+        Self { path: directory.join(FILE_NAME), file: None, lease: Arc::default() }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.lease) > 1
+    }
+
+    fn read_chunk(&mut self, offset: u64) -> io::Result<Vec<u8>> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            empty => empty.insert(File::open(&self.path)?),
+        };
+        let mut chunk = Vec::with_capacity(CHUNK_SIZE as usize);
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(CHUNK_SIZE).read_to_end(&mut chunk)?;
+        Ok(chunk)
+    }
+}
+
+impl Engine {
+    /// Copies the store into `directory` without encryption, where [`Engine::open`] opens it. For a
+    /// copy that leaves the device, use `Device::create_backup`.
+    pub fn copy_store(&mut self, directory: &Path) -> Result<(), Error> {
+        self.commit_deferred()?;
+        database::copy(&self.connection, directory)
+    }
+
+    /// Returns the recipient to which a backup is encrypted: `passphrase`, or else the recovery key.
+    pub fn select_backup_recipient(
+        &self,
+        passphrase: Option<String>,
+    ) -> Result<BackupRecipient, Error> {
+        let query =
+            "SELECT EXISTS (SELECT 1 FROM reset_secret UNION ALL SELECT 1 FROM recovery_secret)";
+        let has_recovery_key = self.connection.query_row(query, [], |row| row.get(0))?;
+        match (passphrase, &self.memory.contact) {
+            // The passphrase would reveal a key that cannot be revoked.
+            (Some(_), _) if has_recovery_key => Err(Error::NotPermitted(HAS_RECOVERY_KEY.into())),
+            (Some(passphrase), _) => BackupRecipient::from_passphrase(passphrase),
+            (None, Some(contact)) => BackupRecipient::from_log(&contact.log),
+            (None, None) => {
+                let reason = "it is required, because an unlinked device has no recovery key";
+                Err(Error::from_argument("passphrase", reason))
+            }
+        }
+    }
+
+    /// Starts a backup. Only one can be in progress.
+    pub fn take_snapshot(&mut self) -> Result<Snapshot, Error> {
+        if self.backup_source.is_in_use() {
+            return Err(Error::BackupInProgress);
+        }
+        self.commit_deferred()?;
+        self.truncate_wal()?;
+        let BackupSource { path, lease, .. } = &self.backup_source;
+        let snapshot = Snapshot { path: path.clone(), _lease: Arc::clone(lease) };
+        self.tune_store(0)?;
+        Ok(snapshot)
+    }
+
+    /// Returns the bytes at `offset`, which are empty at the end.
+    pub fn read_snapshot(&mut self, _: &Snapshot, offset: u64) -> Result<Vec<u8>, Error> {
+        let chunk = self.backup_source.read_chunk(offset);
+        chunk.map_err(|source| Error::from_io(&self.backup_source.path, source))
+    }
+}
+
+/// Encrypts the chunks of a snapshot into a file in `directory`.
+pub fn write_backup(
+    recipient: &BackupRecipient,
+    directory: &Path,
+    mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
+) -> Result<(), Error> {
+    let path = directory.join(BACKUP_FILE_NAME);
+    // Beside a store that is not encrypted, the directory would only seem protected.
+    database::check_absent(directory)?;
+    if path.exists() {
+        return Err(Error::BackupExists(directory.to_owned()));
+    }
+    let convert_error = |source| Error::from_io(directory, source);
+    database::create_directory(directory).map_err(convert_error)?;
+    let mut writer = VerifiedFile::create(&path)
+        .and_then(|file| recipient.wrap_output(file))
+        .map_err(convert_error)?;
+    let mut size = 0;
+    loop {
+        let chunk = read_chunk(size)?;
+        if chunk.is_empty() {
+            return writer.finish().and_then(|file| file.commit(false)).map_err(convert_error);
+        }
+        size += chunk.len() as u64;
+        writer.write_all(&chunk).map_err(convert_error)?;
+    }
+}

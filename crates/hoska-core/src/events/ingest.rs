@@ -1,0 +1,137 @@
+//! From an envelope to its outcome. Own events take the same path as received ones.
+
+use std::collections::BTreeMap;
+
+use hoska_gate::{Candidate, Event};
+use hoska_group::unwrap_secret;
+use hoska_wire::{Class, Envelope, Seal, Topic};
+
+use crate::events::damage::parse_intact;
+use crate::transaction::Transaction;
+use hoska_base::Error;
+
+/// The released events of one transaction: enough to amortize its fsync and to keep the
+/// verification threads busy, and few enough that a live event waits only tens of milliseconds.
+const MAX_RELEASED_BYTES: usize = 4 << 20;
+
+/// Where an envelope comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A relay, which can supply it again.
+    Relay,
+    /// This device, a file or another device. It may be the only copy, so it never expires.
+    Local,
+}
+
+impl Transaction<'_> {
+    /// Passes envelopes through the gate and starts the cascade. Returns how many of each topic
+    /// were not duplicates.
+    pub fn admit_all(
+        &mut self,
+        mut envelopes: Vec<Envelope>,
+        source: Source,
+    ) -> Result<BTreeMap<Topic, u64>, Error> {
+        // In this order, most events find their dependencies applied and are never held.
+        envelopes.sort_by_cached_key(|envelope| {
+            let header = envelope.header();
+            (header.class != Class::Control, header.epoch, header.key_id().is_some())
+        });
+        let mut accepted_counts = BTreeMap::new();
+        for envelope in envelopes {
+            let topic = envelope.topic();
+            if self.admit(envelope, source)? {
+                *accepted_counts.entry(topic).or_default() += 1;
+            }
+        }
+        self.run_cascade()?;
+        Ok(accepted_counts)
+    }
+
+    /// Returns false for a duplicate. A message remains unresolved until [`Self::run_cascade`].
+    pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
+        let candidate = self.offer(&envelope, source)?;
+        if candidate.is_none() {
+            self.repair_duplicate(&envelope)?;
+        }
+        if envelope.key_seal().is_some() {
+            self.process_wraps(&envelope, candidate.is_none())?;
+        }
+        match candidate {
+            Some(candidate) => self.process(candidate, envelope).map(|()| true),
+            None => self.restore_chunk(&envelope).map(|()| false),
+        }
+    }
+
+    /// Returns the gate's candidate for `envelope`, or `None` if it is a duplicate.
+    pub fn offer(
+        &mut self,
+        envelope: &Envelope,
+        source: Source,
+    ) -> Result<Option<Candidate>, Error> {
+        let candidate = self.gate.offer(Event {
+            id: envelope.id(),
+            topic: envelope.topic(),
+            payload: envelope.bytes().clone(),
+            is_pinned: source == Source::Local,
+        })?;
+        if candidate.as_ref().is_some_and(Candidate::is_new) {
+            self.edit_bucket(envelope)?.digest += envelope.id();
+        }
+        Ok(candidate)
+    }
+
+    /// Resolves the messages that await verification, and a bounded number of released events.
+    pub fn run_cascade(&mut self) -> Result<(), Error> {
+        let (mut count_budget, mut byte_budget) =
+            (self.memory.environment.limits.max_released_count, MAX_RELEASED_BYTES);
+        loop {
+            while self.gate.get_counts().pending > 0 && count_budget > 0 && byte_budget > 0 {
+                let candidates = self.gate.take_released(count_budget, byte_budget)?;
+                count_budget -= candidates.len().max(1);
+                for candidate in candidates {
+                    let Event { id, topic, payload, is_pinned } = candidate.event().clone();
+                    // Relays refused it while it lacked a dependency, and it may be the only copy.
+                    self.memory.changes.imported_topics.extend(is_pinned.then_some(topic));
+                    byte_budget = byte_budget.saturating_sub(payload.len());
+                    match parse_intact(id, payload) {
+                        Some(envelope) => self.process(candidate, envelope)?,
+                        None => self.gate.refetch(candidate)?,
+                    }
+                }
+            }
+            if self.verifier.is_empty() {
+                return Ok(());
+            }
+            self.apply_verified_messages()?;
+        }
+    }
+
+    fn process(&mut self, candidate: Candidate, envelope: Envelope) -> Result<(), Error> {
+        match (&envelope.header().seal, envelope.header().class) {
+            (Seal::Inbox { .. }, _) => self.process_notice(candidate, &envelope),
+            (Seal::Root { .. } | Seal::Key(_), _) => self.process_key(candidate, &envelope),
+            (&Seal::Member { key_id }, Class::Control) => {
+                self.process_membership(candidate, &envelope, key_id)
+            }
+            (&Seal::Member { key_id }, _) => self.process_message(candidate, envelope, key_id),
+        }
+    }
+
+    /// Copies of one key event can carry different wraps, so even a duplicate can add something.
+    fn process_wraps(&mut self, envelope: &Envelope, is_duplicate: bool) -> Result<(), Error> {
+        let id = envelope.id();
+        if self.find_verified_secret(id)?.is_none()
+            && let Some(secret) = unwrap_secret(envelope, &self.memory.secrets)
+        {
+            self.add_verified_secret(id, &secret)?;
+        }
+        if is_duplicate
+            && envelope.is_complete()
+            && self.find_envelope(id)?.is_some_and(|stored| !stored.is_complete())
+        {
+            self.gate.replace_payload(id, envelope.bytes())?;
+            self.record_completion(id)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! The processor of inbox events.
+
+use hoska_gate::{Candidate, Condition};
+use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
+use hoska_wire::{Class, Envelope, EventId, Topic, codec};
+
+use crate::events::records::Annotation;
+use crate::transaction::{Facet, Transaction};
+use hoska_base::Error;
+
+/// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
+const MAX_OPEN_INVITATIONS: usize = 4096;
+
+impl Transaction<'_> {
+    pub(crate) fn process_notice(
+        &mut self,
+        candidate: Candidate,
+        envelope: &Envelope,
+    ) -> Result<(), Error> {
+        let Some(ready) = self.gate.check(candidate, [])? else { return Ok(()) };
+        let inbox = self.memory.get_inbox();
+        if envelope.topic() != inbox {
+            self.gate.settle_opaque(ready)?;
+            self.read_recovery_notice(envelope)?;
+            self.read_sibling_notice(envelope)?;
+            return self.read_group_notice(envelope);
+        }
+        let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
+            Ok(received) => received,
+            Err(Rejection::Unsupported) => return self.hold_for_upgrade(ready.into()),
+            Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
+        };
+        let is_linked = self.memory.contact.is_some();
+        let link = Condition { id: EventId(inbox.0), facet: Facet::LINK };
+        match notice {
+            Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
+            Notice::Link { contact, .. } if is_linked => {
+                self.receive_further_link(&sender, &contact.log)?
+            }
+            Notice::LinkRefusal => self.receive_link_refusal(sender.derive_id())?,
+            Notice::Link { contact, .. } => self.adopt_user(contact)?,
+            Notice::UserLog(log) if is_linked => self.receive_log(&log)?,
+            Notice::DeviceLabels { log, labels } if is_linked => {
+                self.receive_labels(sender, &log, labels)?;
+            }
+            Notice::Dismissals { log, ids } if is_linked => {
+                self.receive_dismissals(sender, &log, &ids)?;
+            }
+            Notice::UserLog(_) | Notice::DeviceLabels { .. } | Notice::Dismissals { .. } => {
+                return Ok(self.gate.hold(ready, link)?);
+            }
+            Notice::Dropped { group, cause } => self.record_drop(group, cause, sender)?,
+            Notice::Withdrawal { group, cause } => self.record_withdrawal(group, cause, sender)?,
+            Notice::Confirmation(_) | Notice::Announcement(_) => {}
+            Notice::Removal(report) => self.record_removal_report(sender, report)?,
+            Notice::Extension(extension) => match NoticeItem::decode(&extension) {
+                Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {
+                    self.receive_sibling_secrets(sender, &log, &secrets)?;
+                }
+                Some(NoticeItem::RemovedUser { log, group, user }) if is_linked => {
+                    self.receive_sibling_removal(sender, &log, group, user, &[])?;
+                }
+                Some(NoticeItem::RemovedEverywhere { log, user, known_groups }) if is_linked => {
+                    self.receive_sibling_removal(sender, &log, None, user, &known_groups)?;
+                }
+                Some(
+                    NoticeItem::SiblingSecrets { .. }
+                    | NoticeItem::RemovedUser { .. }
+                    | NoticeItem::RemovedEverywhere { .. },
+                ) => {
+                    return Ok(self.gate.hold(ready, link)?);
+                }
+                Some(NoticeItem::Grant { .. }) => {}
+                Some(NoticeItem::CancelledDraft { .. } | NoticeItem::CancelledAddition { .. })
+                    if sender.derive_id() != self.memory.secrets.id() => {}
+                Some(NoticeItem::CancelledDraft { id, hash }) => {
+                    self.receive_draft_cancellation(id, hash)?;
+                }
+                Some(NoticeItem::CancelledAddition { group, user, call_time }) => {
+                    self.receive_addition_cancellation(group, user, call_time)?;
+                }
+                None => return self.hold_for_upgrade(ready.into()),
+            },
+            Notice::KeyShare { keys, .. } => {
+                keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
+            }
+            Notice::KeyRequest { group, log, key_ids } => {
+                self.record_key_request(group, log.user_id(), envelope.id(), &key_ids)?;
+            }
+            Notice::Acknowledgment { group, ids } => {
+                let device = sender.derive_id();
+                ids.into_iter().try_for_each(|id| self.record_acknowledgment(group, id, device))?;
+            }
+        }
+        Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
+    }
+
+    /// Lists the stored notices of `topic`, which may have arrived before the key that opens them.
+    pub fn list_notices(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
+        let ids = self.list_ids(topic, Class::Control, 0)?;
+        ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
+    }
+
+    pub fn has_invitation(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM invitations WHERE topic = ?", [topic.0])?)
+    }
+
+    /// Ends the invitations that name `key_id`. From here on, membership decides the subscription.
+    pub(crate) fn close_invitations(&mut self, key_id: EventId) -> Result<(), Error> {
+        if self.gate.execute("DELETE FROM invitations WHERE key_id = ?", [key_id.0])? > 0 {
+            self.memory.changes.has_new_interests = true;
+        }
+        Ok(())
+    }
+
+    pub fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
+        if self.gate.find_entry(key_id)?.is_some() {
+            return Ok(());
+        }
+        self.gate
+            .execute("INSERT OR IGNORE INTO invitations VALUES (?, ?)", (key_id.0, topic.0))?;
+        self.gate.execute(
+            "DELETE FROM invitations WHERE rowid <= (SELECT max(rowid) FROM invitations) - ?",
+            [MAX_OPEN_INVITATIONS],
+        )?;
+        self.gate.resume_requests(topic)?;
+        self.memory.changes.has_new_interests = true;
+        Ok(())
+    }
+}

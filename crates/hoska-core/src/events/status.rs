@@ -1,0 +1,96 @@
+//! The states of events, and what held events wait for.
+
+use const_format::formatcp;
+use hoska_gate::{Condition, Outcome, State};
+use hoska_wire::{EventId, Topic};
+
+use crate::Engine;
+use crate::outbox::operation_states::{IS_UNSAVED, QUEUED};
+use crate::paging::check_limit;
+use crate::transaction::Facet;
+use hoska_base::Error;
+use hoska_base::model::{EventState, Missing, MissingReason, Status};
+
+impl Engine {
+    /// Returns the state of a received event.
+    pub fn get_event_state(&mut self, event_id: EventId) -> Result<EventState, Error> {
+        match self.transact(|transaction| Ok(transaction.gate.get_state(event_id)?))? {
+            Some(State::Held) => Ok(EventState::Held),
+            Some(State::Expired) => Ok(EventState::Expired),
+            Some(State::Settled(Outcome::Applied)) => Ok(EventState::Applied),
+            Some(State::Settled(Outcome::Opaque)) => Ok(EventState::Opaque),
+            Some(State::Settled(Outcome::Rejected)) => Ok(EventState::Rejected),
+            None => Err(Error::from_unknown_id("event", event_id)),
+        }
+    }
+
+    /// Returns the counts of events by state and of outstanding work.
+    pub fn get_status(&mut self) -> Result<Status, Error> {
+        let query = formatcp!(
+            "SELECT (SELECT count(*) FROM uploads WHERE is_own AND NOT has_receipts)
+             + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
+             + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
+             + (SELECT count(*) FROM undelivered_exclusions)
+             + (SELECT count(*) FROM queued_keyrings JOIN groups USING (topic) WHERE last_epoch IS NULL)
+             + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
+             + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"
+        );
+        let (carried_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
+            Ok((
+                transaction.list_carried_counts()?,
+                transaction.count_unsaved_imports(None)?,
+                transaction.count_saved_imports()?,
+            ))
+        })?;
+        let counts = self.gate.get_counts();
+        Ok(Status {
+            applied: counts.applied,
+            opaque: counts.opaque,
+            held: counts.held,
+            rejected: counts.rejected,
+            expired: counts.expired,
+            pending: counts.pending,
+            unsaved: self.connection.prepare_cached(query)?.query_row([], |row| row.get(0))?,
+            sequence: counts.last_sequence,
+            carried: carried_counts.values().sum(),
+            unsaved_imports,
+            saved_imports,
+            is_storage_full: self.reserve.is_full(&self.connection)?,
+        })
+    }
+
+    /// Counts the expired events of the inbox and of the groups that the device is in or waits for.
+    /// Unlike [`Self::get_status`], it reads every held and expired row.
+    pub fn count_own_expired(&mut self) -> Result<u64, Error> {
+        self.transact(|transaction| {
+            let query = "SELECT topic, count(*) FROM gate_held WHERE is_expired GROUP BY topic";
+            let counts: Vec<(_, u64)> =
+                transaction.gate.query_all(query, [], |row| row.try_into())?;
+            let own_topics = transaction.list_own_topics()?;
+            let own_counts = counts.iter().filter(|(topic, _)| own_topics.contains(&Topic(*topic)));
+            Ok(own_counts.map(|(_, count)| count).sum())
+        })
+    }
+
+    /// Lists up to `limit` root causes of held events.
+    pub fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, Error> {
+        check_limit(limit)?;
+        let (roots, own_topics) = self.transact(|transaction| {
+            Ok((transaction.gate.list_roots(limit)?, transaction.list_own_topics()?))
+        })?;
+        let missing = roots.into_iter().map(|(root, waiting_count)| Missing {
+            event_id: root.condition.id,
+            group_id: root.topic,
+            reason: match root.condition.facet {
+                Condition::SETTLED => MissingReason::Event,
+                Facet::LINK => MissingReason::Link,
+                Facet::UPGRADE => MissingReason::Upgrade,
+                _ => MissingReason::Key,
+            },
+            waiting_count,
+            request_count: root.request_count,
+            is_carried: !own_topics.contains(&root.topic),
+        });
+        Ok(missing.collect())
+    }
+}

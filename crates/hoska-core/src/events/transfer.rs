@@ -1,0 +1,242 @@
+//! Export and import: the same envelopes that relays carry, without a connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_gate::Change;
+use hoska_wire::{Envelope, EventId, Topic};
+
+use crate::Engine;
+use crate::events::ingest::Source;
+use crate::events::records::parse_envelope;
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_base::model::{ImportCounts, Sequence};
+use hoska_store::reserve::Priority;
+
+const MAX_PAGE_COUNT: usize = 1024;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Held events are listed by count, and each can be as large as an envelope.
+const MAX_HELD_PAGE_COUNT: usize = 64;
+
+/// A position in an export.
+///
+/// Held events come first. One that is released meanwhile moves to the end of the feed, so it can
+/// be exported twice but is never skipped.
+#[derive(Clone, Copy, Debug)]
+pub struct ExportCursor {
+    /// The last held event that was read, or `None` once all of them have been.
+    held: Option<Option<EventId>>,
+    /// Likewise, for the events up to `after` whose content has returned since.
+    completed: Option<Option<EventId>>,
+    after: Sequence,
+    /// The end of the feed when the last held event had been read.
+    last_sequence: Sequence,
+}
+
+impl Engine {
+    /// Call it once before the checked calls of an export. They wait for relays only in the groups that
+    /// have work now, because each later draft could start another wait.
+    pub fn request_export(&mut self) -> Result<(), Error> {
+        self.transact(|transaction| transaction.load_group_work())?;
+        self.restart_redials();
+        // Pending attempts may precede the uplink's return too. Those for a LAN peer continue, because
+        // exports could otherwise keep its drafts queued.
+        for topic in self.memory.groups_with_work.clone() {
+            if !self.memory.peer_synced_topics.contains_key(&topic) {
+                self.memory.restart_redial(topic);
+            }
+        }
+        self.memory.groups_awaited_by_export.extend(&self.memory.groups_with_work);
+        Ok(())
+    }
+
+    /// Commits one bounded batch of a cascade or an outbox, and returns whether there was any. Calling
+    /// it until there is none keeps [`Engine::start_export`] short. No export has to follow.
+    pub fn prepare_export(&mut self) -> Result<bool, Error> {
+        if self.gate.get_counts().pending > 0 {
+            return self.run_pending_work().map(|()| true);
+        }
+        self.transact(|transaction| {
+            for topic in transaction.memory.groups_with_work.clone() {
+                if transaction.has_outbox_entries(topic)?
+                    && transaction.find_blocker(topic)?.is_none()
+                    && !transaction.is_skipped_by_export(topic)?
+                {
+                    transaction.run_export_step(topic)?;
+                    // Its other work may still wait for a sync.
+                    transaction.memory.groups_with_work.insert(topic);
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
+    pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
+        self.check_sequence(after)?;
+        self.transact(|transaction| transaction.load_group_work())?;
+        let topics = self.memory.groups_with_work.clone();
+        let result = self.finish_group_work();
+        if result.is_err() {
+            self.memory.groups_with_work.extend(topics);
+        }
+        // What the export has sealed can leave work for the next sync.
+        result.and(self.transact(|transaction| transaction.load_group_work()))?;
+        Ok(ExportCursor { held: Some(None), completed: Some(None), after, last_sequence: 0 })
+    }
+
+    /// Does the work of every group that the export does not skip, synced or not.
+    fn finish_group_work(&mut self) -> Result<(), Error> {
+        let mut skipped_topics = BTreeSet::new();
+        loop {
+            // A held removal that is ready to be applied must bind the drafts.
+            while self.gate.get_counts().pending > 0 {
+                self.run_pending_work()?;
+            }
+            let mut topics = self.memory.groups_with_work.difference(&skipped_topics);
+            let Some(&topic) = topics.next() else { return Ok(()) };
+            self.transact(|transaction| {
+                if transaction.is_skipped_by_export(topic)? {
+                    skipped_topics.insert(topic);
+                    return Ok(());
+                }
+                transaction.run_export_step(topic)
+            })?;
+        }
+    }
+
+    /// Reads the next page of an export, which is empty at the end.
+    pub fn read_export(&mut self, cursor: &mut ExportCursor) -> Result<Vec<Envelope>, Error> {
+        let mut next = *cursor;
+        let page = self.transact(|transaction| {
+            if let Some(last_id) = next.held {
+                let events = transaction.gate.list_held(last_id, MAX_HELD_PAGE_COUNT)?;
+                next.held = events.last().map(|event| Some(event.id));
+                next.last_sequence = transaction.gate.get_counts().last_sequence;
+                if !events.is_empty() {
+                    return events
+                        .into_iter()
+                        .map(|event| parse_envelope(event.id, event.payload))
+                        .collect();
+                }
+            }
+            let mut page = Vec::new();
+            while page.is_empty()
+                && let Some(last_id) = next.completed
+            {
+                let ids = transaction.list_completed_events(next.after, last_id)?;
+                next.completed = ids.last().map(|&id| Some(id));
+                for id in ids {
+                    page.extend(transaction.find_envelope(id)?.filter(|event| !event.is_pruned()));
+                }
+            }
+            while page.is_empty() && next.after < next.last_sequence {
+                for entry in
+                    transaction.gate.read_feed(next.after, MAX_PAGE_COUNT, MAX_PAGE_BYTES)?
+                {
+                    next.after = entry.sequence;
+                    if !matches!(entry.change, Change::Expired | Change::Flagged) {
+                        let envelope = parse_envelope(entry.id, entry.payload)?;
+                        if !envelope.is_pruned() {
+                            page.push(transaction.complete_wraps(envelope)?);
+                        }
+                    }
+                }
+            }
+            Ok(page)
+        })?;
+        *cursor = next;
+        Ok(page)
+    }
+
+    /// Stores events from a file or another device in one commit. `invalid` is always 0.
+    /// A full store commits the control and urgent events, and then fails for the others.
+    pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
+        self.commit_by_priority(envelopes, Self::commit_import)
+    }
+
+    fn commit_import(
+        &mut self,
+        envelopes: Vec<Envelope>,
+        priority: Priority,
+    ) -> Result<ImportCounts, Error> {
+        self.tune_store(envelopes.len())?;
+        let (total_count, has_retention) = (envelopes.len() as u64, self.has_retention());
+        self.transact(|transaction| {
+            transaction.priority = priority;
+            let first_epochs =
+                transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
+            transaction.cut_off_before_import()?;
+            transaction.withhold_imports(&envelopes)?;
+            let mut counts = transaction.admit_all(envelopes.clone(), Source::Local)?;
+            let accepted = counts.values().sum();
+            transaction.update_changed_groups()?;
+            if accepted < total_count {
+                transaction.count_duplicates(&envelopes, &mut counts)?;
+            }
+            for (topic, event_count) in counts.into_iter().filter(|(_, count)| *count > 0) {
+                let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
+                transaction.record_import(topic, first_epoch, event_count)?;
+            }
+            transaction.record_imported_epochs(if has_retention { &envelopes } else { &[] })?;
+            Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
+        })
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns true if the group's work is newer than the export's call, and has to wait for relays.
+    fn is_skipped_by_export(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.memory.has_sync_check
+            && !self.memory.groups_awaited_by_export.contains(&topic)
+            && self.awaits_relays(topic)?)
+    }
+
+    fn run_export_step(&mut self, topic: Topic) -> Result<(), Error> {
+        self.run_group_work_step(topic)?;
+        if !self.memory.groups_with_work.contains(&topic) && !self.has_outbox_entries(topic)? {
+            self.memory.groups_awaited_by_export.remove(&topic);
+        }
+        Ok(())
+    }
+
+    /// Records that the stored event `id` has content which earlier exports may have lacked.
+    pub fn record_completion(&mut self, id: EventId) -> Result<(), Error> {
+        let row = (id.0, self.gate.get_counts().last_sequence);
+        Ok(self.gate.execute("REPLACE INTO completed_events VALUES (?, ?)", row).map(drop)?)
+    }
+
+    /// Lists a page of the events up to `sequence` that have been completed since, by ascending ID.
+    fn list_completed_events(
+        &self,
+        sequence: Sequence,
+        after: Option<EventId>,
+    ) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM completed_events WHERE id > ifnull(?2, x'') AND sequence >= ?1
+                     AND (SELECT sequence FROM gate_log WHERE id = completed_events.id AND change < 3) <= ?1
+                     ORDER BY id LIMIT ?3";
+        let sequence = sequence.min(self.gate.get_counts().last_sequence);
+        let parameters = (sequence, after.map(|id| id.0), MAX_HELD_PAGE_COUNT);
+        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))?)
+    }
+
+    /// Keeps the duplicates among the admitted `envelopes`, and adds them to the accepted `counts`.
+    /// A file can go only when two relays have all its events, and the device's copy of one shows
+    /// nothing about that. A LAN peer keeps its events.
+    fn count_duplicates(
+        &mut self,
+        envelopes: &[Envelope],
+        counts: &mut BTreeMap<Topic, u64>,
+    ) -> Result<(), Error> {
+        let is_file = !self.memory.is_serving_peers;
+        if is_file {
+            counts.clear();
+        }
+        for envelope in envelopes {
+            let is_kept = self.keep_duplicate(envelope)?;
+            *counts.entry(envelope.topic()).or_default() += u64::from(is_file || is_kept);
+        }
+        Ok(())
+    }
+}

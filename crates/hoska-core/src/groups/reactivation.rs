@@ -1,0 +1,139 @@
+//! A device that a reset revives has missed every key since its exclusion, so its view can have members
+//! who were removed since. It stays pending until another device of the group has admitted it again.
+
+use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
+use hoska_wire::{EventId, Topic, codec};
+
+use crate::events::damage::parse_intact;
+use crate::rows::query_decoded;
+use crate::transaction::{Facet, Transaction};
+use hoska_base::Error;
+use hoska_store::decode;
+
+impl Transaction<'_> {
+    /// Keeps the verified `log` if it is the own user's and may exclude this device. It can arrive
+    /// after the reset that supersedes it.
+    pub fn record_excluding_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let Some(own) = self.get_author().filter(|own| own.user == log.user_id()) else {
+            return Ok(());
+        };
+        if !log.has_exclusions() || log.is_live(own.device) {
+            return Ok(());
+        }
+        let generation = log.generation().to_be_bytes();
+        let query = "SELECT log FROM excluding_logs WHERE generation = ?";
+        let merged = match query_decoded::<UserLog>(&self.gate, query, [generation])? {
+            Some(mut known) => match known.merge(log) {
+                Ok(true) => known,
+                Err(_) if known.iter_revoked_devices().all(|id| id != own.device) => log.clone(),
+                _ => return Ok(()),
+            },
+            None => log.clone(),
+        };
+        let replace = "REPLACE INTO excluding_logs VALUES (?, ?)";
+        self.gate.execute(replace, (generation, codec::encode(&merged)))?;
+        self.changed_groups.extend(self.list_live_groups()?);
+        Ok(())
+    }
+
+    /// Returns true if `own` is live in `group` only because it cannot open its exclusion.
+    pub(crate) fn has_stale_view(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        // Nobody could admit this device, and what it seals has no other reader.
+        if group.get_current_view().members.len() == 1 {
+            return Ok(false);
+        }
+        let member = group.get_current_view().find_member(own.user);
+        let generation = member.map_or(0, |member| member.log.generation());
+        let query = "SELECT log FROM excluding_logs";
+        for bytes in self.gate.query_all(query, [], |row| row.get::<_, Vec<u8>>(0))? {
+            let log: UserLog = decode(&bytes)?;
+            // This device, or a member whose removal it cannot open, may have carried the reset.
+            if group.lacks_exclusion(own, &log)
+                && (generation <= log.generation() || !self.list_unopened_keys(group)?.is_empty())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns true if `own` was in `group`, has opened every key since its exclusion, and finds no other
+    /// member who could admit it.
+    pub(crate) fn can_readmit_itself(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        let generation = self.get_signer()?.contact.log.generation();
+        Ok(matches!(&group.get_current_view().members[..], [member]
+                if member.user == own.user && member.log.generation() < generation)
+            && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device)
+            && self.list_unopened_keys(group)?.is_empty())
+    }
+
+    /// Lists the keys that the device holds and cannot open, other than damaged copies of
+    /// applied ones. Only the holder of a control key can reproduce its commitment or its ciphertext in
+    /// a valid event, so nobody can make another key count as such a copy.
+    pub fn list_unopened_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
+        let mut unopened = Vec::new();
+        for id in self.gate.list_facet_roots(group.id(), Facet::CONTROL_KEY)? {
+            unopened.push((id, self.find_key_digests(id)?));
+        }
+        for id in group.list_keys().into_iter().rev() {
+            if unopened.is_empty() {
+                break;
+            }
+            if let Some(applied) = self.find_key_digests(id)? {
+                unopened.retain(|(_, digests)| {
+                    digests.is_none_or(|it| it.0 != applied.0 && it.1 != applied.1)
+                });
+            }
+        }
+        Ok(unopened.into_iter().map(|(id, _)| id).collect())
+    }
+
+    /// Returns the control commitment and the hash of the ciphertext of the stored key event `id`.
+    fn find_key_digests(&self, id: EventId) -> Result<Option<([u8; 32], blake3::Hash)>, Error> {
+        let envelope = self.gate.find_payload(id)?.and_then(|payload| parse_intact(id, payload));
+        Ok(envelope.and_then(|it| {
+            Some((it.key_seal()?.control_commitment, blake3::hash(it.ciphertext())))
+        }))
+    }
+
+    /// If a reset has excluded this device, sends the control keys of the heads of `group` to the former
+    /// devices of the group that the reset keeps. No other device may be able to open their exclusion.
+    pub(crate) fn share_keys_with_revived_siblings(&mut self, group: &Group) -> Result<(), Error> {
+        let signer = self.get_signer()?;
+        let log = &signer.contact.log;
+        if !self.memory.is_revoked()
+            || group
+                .get_user_log(log.user_id())
+                .is_none_or(|it| it.generation() >= log.generation())
+        {
+            return Ok(());
+        }
+        let views = self.list_head_key_views(group)?;
+        let devices = group.list_linked_devices(log.user_id()).into_iter();
+        for device in devices.filter(|device| log.is_live(device.id)) {
+            let (sibling, mut keys) =
+                (Author { user: log.user_id(), device: device.id }, Vec::new());
+            for key in views.iter().filter(|key| key.view.find_index(sibling).is_none()) {
+                let insert = "INSERT OR IGNORE INTO notified_devices VALUES (?, ?)";
+                if let Some(control_key) = group.get_control_key(key.id)
+                    && self.gate.execute(insert, (device.id.0, key.id.0))? > 0
+                {
+                    keys.push((key.id, SharedKey::Control(control_key.clone())));
+                }
+            }
+            for keys in keys.chunks(MAX_SHARED_KEYS) {
+                let notice = Notice::KeyShare { group: group.id(), keys: keys.to_vec() };
+                self.send_notice(&device.keys, &notice)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Evaluates the standing in `topic` again after a key that [`Self::has_stale_view`] may count.
+    pub(crate) fn recheck_revival(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.gate.has_row("SELECT 1 FROM excluding_logs", [])? {
+            self.changed_groups.insert(topic);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,316 @@
+//! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
+
+use std::collections::BTreeSet;
+
+use hoska_group::{
+    Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, SyncProgress, UserId,
+    UserLog,
+};
+use hoska_wire::{EventId, Topic};
+
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_base::model::Membership;
+use hoska_sync::store::LookupOutcome;
+
+impl Transaction<'_> {
+    /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
+    pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
+        let is_withheld = self.send_unsynced_revocations(topic)?
+            && self.get_joined_group(topic)?.can_evade_removal(self.get_user_id()?)
+            && self.has_review(topic)?;
+        let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
+        let (logs, distrusted) =
+            (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
+        let options =
+            KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
+        let signer = self.get_signer()?;
+        let authored = self.get_joined_group(topic)?.rotate_key(
+            signer.as_local(),
+            options,
+            &mut self.memory.environment.rng,
+        )?;
+        if !is_withheld {
+            return self.submit(authored);
+        }
+        // The next sync shows whether a removal of the creator was saved before this key.
+        authored.events.iter().try_for_each(|event| self.withhold_event(event))?;
+        self.submit_events(authored, true)
+    }
+
+    /// Sends the user's log to the group's inbox if a key will carry its revocations without a sync.
+    /// Members that this device does not know get no wrap for that key. Returns true in that case.
+    fn send_unsynced_revocations(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let log = &signer.contact.log;
+        if log.has_revocation_outside(group.get_user_log(log.user_id()).as_ref())
+            && group.lacks_log_entries(log)
+            && self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
+            && let Some(inbox) = group.derive_inbox()
+        {
+            let notice = inbox.seal_log(&signer.secrets, log, &mut self.memory.environment.rng)?;
+            self.submit_notice(&notice)?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Rotates if this device knows of a link or revocation that the group lacks. Call it before
+    /// sealing anything, so that a device that is revoked anywhere is revoked here.
+    pub fn rotate_if_logs_are_missing(&mut self, topic: Topic) -> Result<(), Error> {
+        self.update_changed_groups()?;
+        // Its view can be months old, and a key would admit it to that view.
+        if self.awaits_admission(topic)? {
+            return Err(Error::NotPermitted(Membership::DevicePending.describe().into()));
+        }
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::rotate_if_logs_are_missing`]. It also rotates if a message would sort before an
+    /// unmarked one, whose key an exclusion has taken out of the frontier.
+    pub(crate) fn rotate_before_message(&mut self, topic: Topic) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        for (epoch, key_id) in self.get_joined_group(topic)?.list_keys_above_frontier() {
+            // An excluded author's further messages are marked, so it cannot force rotations.
+            self.update_late_marks()?;
+            if self.find_verified_secret(key_id)?.is_some()
+                && self.count_messages(topic, epoch, key_id)? > self.count_late_messages(key_id)?
+            {
+                return self.rotate_key(topic, Some(key_id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::rotate_if_logs_are_missing`], also for the revocations of users who are no
+    /// members. An admin can pass an existing key on with a grant of an outdated contact, or has
+    /// done so concurrently. The group must not learn of strangers, so a key cannot show whether
+    /// its holders know their revocations. See `journal/stranger-revocations.md`.
+    pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
+        self.rotate_if_logs_are_missing(topic)?;
+        let group = self.get_joined_group(topic)?;
+        if self.lacks_non_member_revocation(&group)? {
+            drop(group);
+            self.rotate_key(topic, None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if a leave would be under a key of this user. Devices that were admitted
+    /// concurrently cannot open that key, and after the leave its author cannot merge the branches.
+    pub(crate) fn needs_own_key_to_leave(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        Ok(!group.has_membership_key_of_other_user(signer.as_local())
+            || self.lacks_member_revocation(&group)?
+            || self.lacks_non_member_revocation(&group)?)
+    }
+
+    fn lacks_non_member_revocation(&self, group: &Group) -> Result<bool, Error> {
+        let logs = self.list_revoking_logs(group.iter_granted_users())?;
+        let query = "SELECT count(*) FROM revoking_users WHERE user != ?";
+        let user_count =
+            self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
+        let mut users = BTreeSet::from_iter(logs.iter().map(UserLog::user_id));
+        users.remove(&self.get_user_id()?);
+        let has_revoking_stranger = user_count.is_some_and(|count| count as usize > users.len());
+        let is_key_current =
+            self.memory.is_synced(group.id()) && self.memory.revocation_order.precedes_keys(group);
+        Ok((has_revoking_stranger && !is_key_current)
+            || logs.iter().any(|log| group.lacks_former_revocation(log)))
+    }
+
+    /// Returns true if a send should wait as a draft, because the key that it needs is probably on
+    /// its way. A comparison with relays then fetches that key, where each sender would otherwise
+    /// make its own. A draft never waits again. See `journal/concurrent-keys.md`.
+    pub(crate) fn sync_if_rotation_is_expected(&mut self, topic: Topic) -> Result<bool, Error> {
+        let is_expected = self.evaluate_key_usage(topic, |group, local, count_messages| {
+            group.is_rotation_expected(local, count_messages)
+        })?;
+        if is_expected {
+            self.request_fresh_sync(topic);
+        }
+        Ok(is_expected)
+    }
+
+    /// Returns true if the user is a member and the group has not admitted this device. No notice
+    /// changes that, or a false one would keep a reset from the group, or end the wait.
+    fn awaits_admission(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+        Ok(!self.is_live_in(topic)?
+            && !self.memory.is_revoked()
+            && group.get_current_view().find_member(user).is_some())
+    }
+
+    /// Sends the user's log to other members if this device cannot take it to the group, and returns
+    /// true in that case: the group does not have this device or has dropped its user, or the log has
+    /// no live device or voids the user's grants.
+    pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
+        let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
+        let is_pending = self.awaits_admission(topic)?;
+        // A readmission would bring back the devices that a dropped user has revoked since.
+        let is_stranded = match group.find_dropped_user(log.user_id()) {
+            Some(dropped) => log.has_revocation_outside(Some(&dropped.contact.log)),
+            None => log.iter_live_devices().next().is_none() && group.lacks_log_entries(&log),
+        };
+        let introducers = || (is_pending || is_stranded).then(|| group.list_introducers());
+        let Some(delegates) = group.list_log_delegates(&log).or_else(introducers) else {
+            return Ok(false);
+        };
+        if let Some(inbox) = group.derive_inbox().filter(|_| is_pending) {
+            self.track_unjoined_group(inbox)?;
+            self.send_log_to_unjoined_groups()?;
+        }
+        let notice = Notice::UserLog(log);
+        for RosterEntry { author, keys, .. } in delegates {
+            if self.memory.log_delegates.insert((topic, author.device)) {
+                self.send_notice(&keys, &notice)?;
+                // This device may know only an old view, whose devices have been replaced since.
+                if let Some(log) = group.get_user_log(author.user).filter(|_| is_pending) {
+                    let inbox = RevocationInbox::new(&log);
+                    self.track_grant(topic, &inbox, Some(LookupOutcome::Partial))?;
+                }
+            }
+            let known = self.find_revoking_log(author.user)?;
+            for device in known.iter().flat_map(UserLog::iter_live_devices) {
+                if self.memory.log_delegates.insert((topic, device.id)) {
+                    self.send_notice(&device.keys, &notice)?;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Passes another user's `log` on in each group that this device is no longer in and that lacks
+    /// it. Its sender may know no later member.
+    pub fn forward_log(&mut self, log: &UserLog) -> Result<(), Error> {
+        let (own_user, notice) = (self.get_user_id()?, Notice::UserLog(log.clone()));
+        for (topic, standing) in self.list_standings()? {
+            let group = if standing.last_epoch.is_some() { self.find_group(topic)? } else { None };
+            let Some(group) = group.filter(|group| group.lacks_log_entries(log)) else { continue };
+            for entry in group.list_introducers() {
+                if ![own_user, log.user_id()].contains(&entry.author.user) {
+                    self.send_notice(&entry.keys, &notice)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns true if the stored log of another member has entries that `group` lacks, or that of a
+    /// dropped user a revocation. A concurrent readmission would share the current key with its devices.
+    pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
+        if self.memory.groups_with_current_logs.contains(&group.id()) {
+            return Ok(false);
+        }
+        let is_missing = |log: &UserLog| {
+            group.lacks_log_entries(log)
+                || (group.lacks_former_revocation(log)
+                    && group.find_dropped_user(log.user_id()).is_some())
+        };
+        if self.list_revoking_logs(group.iter_granted_users())?.iter().any(is_missing) {
+            return Ok(true);
+        }
+        self.memory.groups_with_current_logs.insert(group.id());
+        Ok(false)
+    }
+
+    /// Schedules the key that opens a concurrent branch to the devices that this one has admitted.
+    pub fn schedule_merge(&mut self, group: &Group) -> Result<(), Error> {
+        if group.is_merge_due(self.get_signer()?.as_local()) {
+            self.require_rotation(group.id())?;
+            self.memory.groups_with_work.insert(group.id());
+            // A merging key is itself the last key of a branch, so each further change would cause
+            // another. One comparison fetches all of them, and the keys of other devices that merge.
+            if self.gate.execute("DELETE FROM merged_groups WHERE topic = ?", [group.id().0])? > 0 {
+                self.request_fresh_sync(group.id());
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the groups with new messages as having work if this device should replace their key.
+    pub fn schedule_due_rotations(&mut self) -> Result<(), Error> {
+        while let Some(topic) = self.active_groups.pop_first() {
+            if self.memory.is_followed(topic) && self.is_rotation_due(topic)? {
+                self.memory.groups_with_work.insert(topic);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
+        // Only relays can show whether an exclusion by this device needs a merging key.
+        self.gate.execute(
+            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation
+             AND (? OR topic NOT IN (SELECT topic FROM reviews WHERE is_local))",
+            (topic.0, self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly),
+        )?;
+        if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
+            return Ok(());
+        }
+        let group = self.get_joined_group(topic)?;
+        let is_merge_due =
+            group.is_merge_due(self.get_signer()?.as_local()) || group.has_unopened_exclusion();
+        drop(group);
+        if is_merge_due {
+            self.gate.execute("INSERT OR IGNORE INTO merged_groups VALUES (?)", [topic.0])?;
+        }
+        let result = match is_merge_due || self.is_rotation_due(topic)? {
+            true => self.rotate_key(topic, None),
+            false => self.rotate_if_logs_are_missing(topic),
+        };
+        match result {
+            // The next send meets the same refusal and reports it.
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
+    }
+
+    fn is_rotation_due(&mut self, topic: Topic) -> Result<bool, Error> {
+        self.evaluate_key_usage(topic, |group, local, count_messages| {
+            group.is_rotation_due(local, count_messages)
+        })
+    }
+
+    /// Calls `predicate` with a function that counts the messages under a key of the group.
+    fn evaluate_key_usage(
+        &mut self,
+        topic: Topic,
+        predicate: impl FnOnce(&Group, LocalDevice, &mut dyn FnMut(EventId) -> u32) -> bool,
+    ) -> Result<bool, Error> {
+        let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
+            return Ok(false);
+        };
+        let mut failure = None;
+        let result = predicate(&group, signer.as_local(), &mut |key_id| {
+            let epoch = group.get_epoch(key_id).unwrap_or(0);
+            self.count_messages(topic, epoch, key_id)
+                .map_err(|error| failure = Some(error))
+                .unwrap_or(0)
+        });
+        failure.map_or(Ok(result), Err)
+    }
+
+    /// Lists the stored logs of `users`. Of the own user, it lists only those that its log has no room for.
+    pub(crate) fn list_revoking_logs(
+        &self,
+        users: impl Iterator<Item = UserId>,
+    ) -> Result<Vec<UserLog>, Error> {
+        let (own_user, mut logs) = (self.get_user_id()?, Vec::new());
+        let has_displaced_logs = self.gate.has_row("SELECT 1 FROM displaced_logs", [])?;
+        for user in users {
+            if user != own_user {
+                logs.extend(self.find_revoking_log(user)?);
+            }
+            if has_displaced_logs {
+                logs.extend(self.list_displaced_logs(user)?);
+            }
+        }
+        Ok(logs)
+    }
+}

@@ -1,0 +1,8 @@
+//! The user's devices: linking, revoking, resetting and recovering them.
+
+pub(crate) mod device_labels;
+pub(crate) mod devices;
+pub(crate) mod profile;
+pub(crate) mod recovery;
+pub(crate) mod resets;
+pub(crate) mod sibling_inbox;

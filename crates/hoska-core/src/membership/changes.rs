@@ -1,0 +1,375 @@
+//! Creating groups, and adding and removing members.
+
+use hoska_group::{
+    AuthorError, GroupInfo, KeyOptions, Notice, RecoveryKey, Rejection, SyncProgress, UserLog,
+    create_group,
+};
+
+use super::queued_changes::QueuedChange;
+use crate::membership::admission::Admission;
+use crate::transaction::{Facet, Transaction};
+use crate::{Engine, parse_recovery_key};
+use hoska_base::Error;
+use hoska_base::model::{GroupId, NewGroup, Role, UserId};
+
+/// When a grant is sealed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Timing {
+    /// On what the store has now.
+    Immediate,
+    /// Once relays have shown the group's events and the users' revocations, if the device uses any.
+    AfterSync,
+}
+
+impl Engine {
+    /// Creates a group with this user as its admin, and invites the contacts' devices.
+    ///
+    /// It knows only the revocations in this store. `Device::create_group` asks relays first.
+    pub fn create_group(&mut self, group: &NewGroup) -> Result<GroupId, Error> {
+        self.create_prepared_group(group, &self.prepare_group(group)?)
+    }
+
+    /// Like [`Self::create_group`], with the result of [`Self::prepare_group`].
+    pub fn create_prepared_group(
+        &mut self,
+        group: &NewGroup,
+        admission: &Admission,
+    ) -> Result<GroupId, Error> {
+        let info = GroupInfo {
+            name: group.name.clone(),
+            is_direct: group.direct,
+            predecessor: group.predecessor,
+        };
+        self.transact(|transaction| {
+            let (signer, contacts) =
+                (transaction.get_signer()?, transaction.update_contacts(admission)?);
+            let rng = &mut transaction.memory.environment.rng;
+            let authored =
+                create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
+            let (group_id, key_id) = (authored.group, authored.secrets[0].0);
+            transaction.submit_admission(authored, admission)?;
+            for log in admission.iter_logs() {
+                transaction.cancel_queued_removal(group_id, log.user_id())?;
+            }
+            // Only its inbox can tell this device of the group after a restore from an older backup.
+            let invitation = Notice::Invitation { group: group_id, key_id };
+            transaction.send_notice(&signer.secrets.public_keys(), &invitation)?;
+            Ok(group_id)
+        })
+    }
+
+    /// Adds members in one event. For a current member, this promotes it or updates its devices. A
+    /// dropped user also gets the messages that it has missed, or the call fails and names the reason.
+    ///
+    /// Any member may update the devices of current members, because their logs are signed. A group's
+    /// only admin can therefore return with the recovery key.
+    ///
+    /// New members wait until the drafts that the group has now are sealed.
+    ///
+    /// Like an export, it knows only the events and revocations in this store.
+    /// `Device::add_members` waits for relays.
+    pub fn add_members(
+        &mut self,
+        group_id: GroupId,
+        contacts: &[String],
+        role: Role,
+    ) -> Result<(), Error> {
+        self.request_grant(group_id, &Admission::parse(contacts)?, role, Timing::Immediate)
+    }
+
+    /// Like [`Self::add_members`], with parsed contacts. The grant is queued until the group is
+    /// synced and the lookups have ended, or until an export.
+    pub fn admit_members(
+        &mut self,
+        group_id: GroupId,
+        admission: &Admission,
+        role: Role,
+    ) -> Result<(), Error> {
+        self.request_grant(group_id, admission, role, Timing::AfterSync)
+    }
+
+    /// Returns whether the device has caught up with the group, so that a grant need not wait for that.
+    pub fn is_caught_up(&mut self, group_id: GroupId) -> Result<bool, Error> {
+        self.transact(|transaction| transaction.has_current_view(group_id))
+    }
+
+    fn request_grant(
+        &mut self,
+        group_id: GroupId,
+        admission: &Admission,
+        role: Role,
+        timing: Timing,
+    ) -> Result<(), Error> {
+        // The contacts' revocations bind this device even if the grant is refused.
+        self.transact(|transaction| {
+            admission.iter_logs().try_for_each(|log| {
+                transaction.record_revocations(log)?;
+                match log.has_exclusions() && log.user_id() == transaction.get_user_id()? {
+                    true => transaction.merge_own_log(log),
+                    false => Ok(()),
+                }
+            })
+        })?;
+        self.transact(|transaction| {
+            transaction.check_reviewed_users(group_id, admission)?;
+            transaction.admit_members(group_id, admission, role.into(), timing)
+        })
+    }
+
+    /// Removes a member or a dropped user at once, or leaves after the drafts that the group has now.
+    ///
+    /// Which of the user's earlier events stand is decided when an entitled device has synced. The
+    /// last admin cannot leave, so an admin's leave also waits for a sync or an export. So does a leave
+    /// under a key of this user, which newer members could not open. With `recovery_key`,
+    /// the creator's leave cannot be undone.
+    pub fn remove_member(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        recovery_key: Option<&str>,
+    ) -> Result<(), Error> {
+        let recovery_key = recovery_key.map(parse_recovery_key).transpose()?;
+        self.discard_reviews(user_id);
+        self.transact(|transaction| {
+            if user_id == transaction.get_user_id()? {
+                transaction.request_leave(group_id, recovery_key.as_ref())
+            } else {
+                transaction.request_removal(group_id, user_id)
+            }
+        })
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn admit_members(
+        &mut self,
+        topic: GroupId,
+        admission: &Admission,
+        role: hoska_group::Role,
+        timing: Timing,
+    ) -> Result<(), Error> {
+        // In the order of the calls, the grant would follow the leave.
+        if self.has_queued_leave(topic)? {
+            return Err(Error::NotPermitted("this user's leave of the group is queued".into()));
+        }
+        let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
+        let users = || admission.iter_logs().map(UserLog::user_id);
+        let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());
+        let mut queued_admins = self.list_queued_grants(topic)?;
+        queued_admins.retain(|(_, role)| *role == hoska_group::Role::Admin);
+        let is_redundant = |contact: &hoska_group::Contact| {
+            let user = contact.log.user_id();
+            (group.is_admin(user) && !group.lacks_log_entries(&contact.log))
+                || queued_admins.iter().any(|(queued, _)| queued.log == contact.log)
+        };
+        if role == hoska_group::Role::Member
+            && !contacts.is_empty()
+            && contacts.iter().all(is_redundant)
+        {
+            return Err(Error::NotPermitted(format!(
+                "{} is already an admin; change the role to make an admin a member",
+                contacts[0].name
+            )));
+        }
+        drop(group);
+        for user in users() {
+            self.cancel_queued_grants(topic, user, true)?;
+        }
+        let is_checked = users().all(|user| admission.lookups.contains_key(&user));
+        let needs_relays = timing == Timing::AfterSync
+            && (has_joiner || role == hoska_group::Role::Admin)
+            && !(is_checked && self.is_ready_to_seal(topic)?)
+            && self.uses_relays()?;
+        // A readmission need not wait for drafts, because it restores their interval anyway.
+        let needs_drafts = has_joiner && !admission.is_readmission;
+        if !(needs_relays || (needs_drafts && self.has_unsealed_work(topic)?)) {
+            return self.grant(topic, admission, role);
+        }
+        self.check_can_queue(topic)?;
+        // The events are discarded. They show that the grant is permitted now.
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
+        self.check_restorable(topic, admission)?;
+        for inbox in admission.iter_inboxes() {
+            self.track_unsaved_grant(
+                topic,
+                inbox,
+                admission.lookups.get(&inbox.user_id()).copied(),
+            )?;
+        }
+        let change = match admission.is_readmission {
+            true => QueuedChange::Readmission { contacts, role },
+            false => QueuedChange::Grant { contacts, role },
+        };
+        self.queue_change(topic, &change)
+    }
+
+    /// Fails if a grant would end the dropped state of a user without the messages that it has missed.
+    /// They could not be restored afterwards, and only an admin can tell that user from an accomplice.
+    /// It passes for a user whose grant a void removal or leave has ended, who cannot be removed again.
+    fn check_restorable(&mut self, topic: GroupId, admission: &Admission) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let rng = &mut self.memory.environment.rng;
+        for user in admission.iter_logs().map(UserLog::user_id) {
+            if !admission.is_readmission
+                && let Some(dropped) = group.find_dropped_user(user)
+                && !group.is_restored_by_grant(&dropped)
+                && group.remove_unsynced(signer.as_local(), user, rng).is_ok()
+            {
+                return Err(Error::NotPermitted(format!(
+                    "{} is a dropped user; readmit it to give it the messages that it has missed, \
+                     or remove it first to add it without them",
+                    dropped.contact.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn grant(
+        &mut self,
+        topic: GroupId,
+        admission: &Admission,
+        role: hoska_group::Role,
+    ) -> Result<(), Error> {
+        self.check_not_blocked(topic)?;
+        let contacts = self.update_contacts(admission)?;
+        // The rotation may already carry these logs.
+        let is_device_update = {
+            let group = self.get_joined_group(topic)?;
+            role == hoska_group::Role::Member
+                && !contacts.is_empty()
+                && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
+        };
+        self.rotate_before_membership_event(topic)?;
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
+        let result = match admission.is_readmission {
+            true => group.readmit(local, &contacts, role, rng),
+            false => group.grant(local, &contacts, role, rng),
+        };
+        let authored = match result {
+            Err(AuthorError::Invalid(Rejection::NotAdmin)) if is_device_update => {
+                let logs: Vec<_> = contacts.into_iter().map(|contact| contact.log).collect();
+                group.rotate_key(local, KeyOptions { logs: &logs, ..KeyOptions::default() }, rng)?
+            }
+            result => result?,
+        };
+        drop(group);
+        self.check_restorable(topic, admission)?;
+        self.submit_admission(authored, admission)?;
+        for user in admission.iter_logs().map(UserLog::user_id) {
+            self.cancel_queued_removal(topic, user)?;
+            if role == hoska_group::Role::Admin {
+                self.cancel_queued_demotion(topic, user)?;
+            }
+        }
+        let group = self.get_joined_group(topic)?;
+        let lacks_role = |&user: &UserId| {
+            group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
+        };
+        match admission.iter_logs().map(UserLog::user_id).find(lacks_role) {
+            Some(user) => Err(Error::NotPermitted(format!(
+                "the grant to user {user} would be void, because a revocation in its contacts \
+                 voids the admin grant that authorizes it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns true if `user` is a member or a dropped user.
+    pub(crate) fn is_granted_in(&mut self, topic: GroupId, user: UserId) -> Result<bool, Error> {
+        let group = self.get_joined_group(topic)?;
+        Ok(group.get_current_view().find_member(user).is_some()
+            || group.find_dropped_user(user).is_some())
+    }
+
+    pub(crate) fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+        let is_granted = self.is_granted_in(topic, user)?;
+        if is_granted {
+            self.seal_removal(topic, user)?;
+        }
+        match (is_granted, self.cancel_queued_grants(topic, user, false)?) {
+            (true, _) => Ok(()),
+            (false, true) => self.record_removed_invitee(topic, user),
+            (false, false) => Err(AuthorError::from(Rejection::NotMember(user)).into()),
+        }
+    }
+
+    pub(crate) fn seal_removal(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+        self.rotate_before_membership_event(topic)?;
+        self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+        self.record_own_removal_for_recovery(topic)?;
+        self.record_exclusion_time(topic, user)?;
+        self.start_local_review(topic)
+    }
+
+    pub(crate) fn request_leave(
+        &mut self,
+        topic: GroupId,
+        recovery_key: Option<&RecoveryKey>,
+    ) -> Result<(), Error> {
+        if self.can_queue_changes(topic)? {
+            self.check_no_restored_drafts(topic)?;
+        }
+        self.cancel_queued_leaves(topic)?;
+        // On a stale view, the last two admins could both leave. The recovery key cannot be stored.
+        let needs_sync = recovery_key.is_none()
+            && self.is_live_in(topic)?
+            && (self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
+                || self.needs_own_key_to_leave(topic)?)
+            && !self.is_ready_to_seal(topic)?;
+        if !(self.has_unsealed_work(topic)? || needs_sync) || !self.can_queue_changes(topic)? {
+            return self.leave(topic, recovery_key);
+        }
+        if recovery_key.is_some() {
+            return Err(Error::NotPermitted(
+                "the group has queued messages, and a leave with the recovery key cannot wait for \
+                 them; connect or export first"
+                    .into(),
+            ));
+        }
+        self.check_queued_successor(topic)?;
+        self.queue_change(topic, &QueuedChange::Leave)
+    }
+
+    /// Fails if the group would have members but no admin after the queued grants and this user's leave.
+    fn check_queued_successor(&mut self, topic: GroupId) -> Result<(), Error> {
+        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let mut grants = self.list_queued_grants(topic)?;
+        grants.retain(|(contact, _)| contact.log.user_id() != own_user);
+        if grants.iter().any(|(_, role)| *role == hoska_group::Role::Admin) {
+            return Ok(());
+        }
+        if group.get_current_view().members.len() == 1 && !grants.is_empty() {
+            return Err(AuthorError::LastAdmin.into());
+        }
+        Ok(group.check_successor(own_user)?)
+    }
+
+    pub(crate) fn leave(
+        &mut self,
+        topic: GroupId,
+        recovery_key: Option<&RecoveryKey>,
+    ) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let user = signer.contact.log.user_id();
+        group.check_successor(user)?;
+        // A sibling's events may be in transit, and those of a replaced device may lack their keys
+        // here. An admin has to decide then.
+        let has_all_own_events = self.memory.get_sync_progress(topic) == SyncProgress::Messages
+            && signer.contact.log.devices().len() == 1
+            && !signer.contact.log.has_exclusions()
+            && !self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?;
+        let is_final =
+            has_all_own_events && (recovery_key.is_some() || !group.needs_recovery_key(user));
+        drop(group);
+        self.rotate_before_membership_event(topic)?;
+        let last_seen = self.list_covered_messages(topic, user)?;
+        self.author_events(topic, |group, local, rng| match is_final {
+            true => group.leave(local, last_seen, recovery_key, rng),
+            false => group.leave_unsynced(local, recovery_key, rng),
+        })?;
+        self.track_leave(topic)
+    }
+}

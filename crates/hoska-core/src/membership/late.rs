@@ -1,0 +1,174 @@
+//! The `after_removal` marks. They are a function of the applied events, whatever their order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hoska_group::{Author, Cutoff, Group, Message};
+use hoska_wire::{Epoch, EventId, Topic};
+
+use crate::events::chains::{Link, get_previous_link};
+use crate::transaction::Transaction;
+use hoska_base::Error;
+
+/// How the walk along a chain has reached a message, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    /// Only from a tip.
+    Uncovered,
+    /// The cutoff lists it, or a covered message links to it.
+    Covered,
+    /// Both, which is how a cutoff lists a message that its author lacked.
+    RemoverGap,
+}
+
+impl Transaction<'_> {
+    /// Returns true if a new message extends a marked one under the same key, and no cutoff lists
+    /// it. It is then marked too, without a walk along the chain of an author who keeps sending.
+    pub(crate) fn extends_marked_message(
+        &mut self,
+        group: &Group,
+        author: Author,
+        id: EventId,
+        message: &Message,
+    ) -> Result<bool, Error> {
+        let Some(previous) = get_previous_link(message) else { return Ok(false) };
+        let ends = self.edit_chain(group.id(), author)?;
+        let is_listed = |cutoff: &Cutoff| {
+            cutoff.last_seen.iter().any(|seen| seen.id == id)
+                || message.sent_at_seconds < cutoff.exempt_before_seconds
+        };
+        Ok(ends.tips.contains(&previous)
+            && !ends.gaps.contains(&(message.sequence, id))
+            && previous.1.key_prefix() == id.key_prefix()
+            && !self.late_authors.contains(&(group.id(), author))
+            && self.is_marked_late(previous.1)?
+            && !group.find_cutoffs(author).iter().any(is_listed))
+    }
+
+    /// Tracks every author whose marks a change of `group` can affect.
+    pub(crate) fn track_late_authors(&mut self, group: &Group) -> Result<(), Error> {
+        let query = "SELECT DISTINCT user, device FROM late_messages WHERE topic = ?";
+        let marked: Vec<([u8; 32], [u8; 32])> =
+            self.gate.query_all(query, [group.id().0], |row| row.try_into())?;
+        for author in self.list_authors(group.id())? {
+            if !group.is_live(author) || marked.contains(&(author.user.0, author.device.0)) {
+                self.late_authors.insert((group.id(), author));
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the marks of the tracked authors up to date, with a feed entry for each change.
+    pub fn update_late_marks(&mut self) -> Result<(), Error> {
+        while let Some((topic, author)) = self.late_authors.pop_first() {
+            let Some(group) = self.find_group(topic)? else { continue };
+            let mut uncovered = BTreeSet::new();
+            for cutoff in group.find_cutoffs(author) {
+                uncovered.extend(self.list_uncovered(&group, author, &cutoff)?);
+            }
+            let key = (topic.0, author.user.0, author.device.0);
+            let query = "SELECT id FROM late_messages WHERE topic = ? AND user = ? AND device = ?";
+            let marked = BTreeSet::from_iter(
+                self.gate.query_all(query, key, |row| row.get(0).map(EventId))?,
+            );
+            for &id in uncovered.symmetric_difference(&marked) {
+                self.set_late_mark(topic, author, id, !marked.contains(&id))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_marked_late(&self, id: EventId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM late_messages WHERE id = ?";
+        Ok(self.gate.has_row(query, [id.0])?)
+    }
+
+    /// Counts the marked messages under the key `key_id`.
+    pub fn count_late_messages(&self, key_id: EventId) -> Result<u32, Error> {
+        let query = "SELECT count(*) FROM late_messages WHERE id BETWEEN ? AND ?";
+        let prefix = key_id.key_prefix().0;
+        let range = (prefix, [&prefix[..], &[u8::MAX; size_of::<EventId>()]].concat());
+        Ok(self.gate.query_optional(query, range, |row| row.get(0))?.unwrap_or(0))
+    }
+
+    pub(crate) fn set_late_mark(
+        &mut self,
+        topic: Topic,
+        author: Author,
+        id: EventId,
+        is_marked: bool,
+    ) -> Result<(), Error> {
+        if is_marked {
+            let insert = "INSERT INTO late_messages VALUES (?, ?, ?, ?)";
+            self.gate.execute(insert, (id.0, topic.0, author.user.0, author.device.0))?;
+        } else {
+            self.gate.execute("DELETE FROM late_messages WHERE id = ?", [id.0])?;
+            self.acknowledge_unmarked_message(topic, id)?;
+        }
+        if !self.is_hidden_duplicate(id)? {
+            self.adjust_unread_count(topic, id, if is_marked { -1 } else { 1 })?;
+        }
+        self.update_marked_copy(topic, id, is_marked)?;
+        Ok(self.gate.record_flag(id)?)
+    }
+
+    /// Walks back from the tips and from the cutoff together, by descending sequence, until every
+    /// branch is covered. A cutoff that names the tip, as most do, reads no message.
+    fn list_uncovered(
+        &mut self,
+        group: &Group,
+        author: Author,
+        cutoff: &Cutoff,
+    ) -> Result<Vec<EventId>, Error> {
+        let topic = group.id();
+        let tips = &self.edit_chain(topic, author)?.tips;
+        let mut frontier: BTreeMap<Link, Reach> =
+            tips.iter().map(|&tip| (tip, Reach::Uncovered)).collect();
+        let listed: BTreeSet<Link> =
+            cutoff.last_seen.iter().map(|seen| (seen.sequence, seen.id)).collect();
+        frontier.extend(listed.iter().map(|&link| (link, Reach::Covered)));
+
+        // Where a covered message is still in transit, its predecessors cannot be told from a
+        // fork. Marking them would collapse an honest history during every catch-up.
+        let mut in_transit: Vec<(u64, Epoch)> = Vec::new();
+        // An entry that names a key covers by position. Nothing validates a link, so the walk goes on
+        // below such a message, which could otherwise hide a late one.
+        let mut bounds: Vec<(u64, Epoch)> = Vec::new();
+        let mut uncovered = Vec::new();
+        while frontier.values().any(|&reach| reach == Reach::Uncovered)
+            && let Some((link, reach)) = frontier.pop_last()
+        {
+            let Some(message) = self.find_link(topic, author, link)? else {
+                if let Some(epoch) = group.get_epoch(link.1).filter(|_| reach != Reach::Uncovered) {
+                    bounds.push((link.0, epoch));
+                } else if reach == Reach::Covered {
+                    // Its key can be in transit too.
+                    in_transit
+                        .push((link.0, group.find_message_epoch(link.1).unwrap_or(Epoch::MAX)));
+                }
+                continue;
+            };
+            let epoch = message.envelope.header().epoch;
+            let may_precede = |later: &(u64, Epoch)| link.0 < later.0 && epoch <= later.1;
+            if reach == Reach::Uncovered && in_transit.iter().any(may_precede) {
+                continue;
+            }
+            let is_exempt = epoch < cutoff.exempt_below_epoch
+                || message.body.sent_at_seconds < cutoff.exempt_before_seconds
+                || bounds.iter().any(may_precede)
+                || cutoff.exempt_keys.contains(&message.key.view.id);
+            if reach == Reach::Uncovered && !is_exempt {
+                uncovered.push(link.1);
+            }
+            if let Some(previous) = get_previous_link(&message.body) {
+                let inherited = match reach {
+                    Reach::Uncovered => Reach::Uncovered,
+                    _ if listed.contains(&previous) => Reach::RemoverGap,
+                    _ => Reach::Covered,
+                };
+                let entry = frontier.entry(previous).or_insert(inherited);
+                *entry = inherited.max(*entry);
+            }
+        }
+        Ok(uncovered)
+    }
+}

@@ -1,0 +1,51 @@
+//! Tells an admin that a concurrent removal or leave has ended its addition.
+
+use hoska_group::{Action, ControlEvent, Group, UserId, View};
+use hoska_wire::{EventId, Topic};
+
+use super::queued_changes::QueuedChange;
+use crate::transaction::Transaction;
+use hoska_base::Error;
+
+const REMOVED_CONCURRENTLY: &str = "a concurrent removal or leave of the user has ended the \
+                                    addition; repeat it if it is still intended";
+
+impl Transaction<'_> {
+    /// Records the users whom this device's `event` adds to `previous_view`.
+    pub fn track_additions(
+        &mut self,
+        topic: Topic,
+        event: &ControlEvent,
+        previous_view: &View,
+    ) -> Result<(), Error> {
+        for action in event.list_actions() {
+            if let Action::Grant { user, .. } = action
+                && previous_view.find_member(user).is_none()
+            {
+                let row = (topic.0, user.0, event.id().0);
+                self.gate.execute("REPLACE INTO own_additions VALUES (?, ?, ?)", row)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows each addition by this device as failed that a concurrent removal or leave has ended.
+    pub fn fail_overridden_additions(&mut self, group: &Group) -> Result<(), Error> {
+        let (topic, query) = (group.id(), "SELECT user, id FROM own_additions WHERE topic = ?");
+        let rows = self
+            .gate
+            .query_all(query, [topic.0], |row| Ok((UserId(row.get(0)?), EventId(row.get(1)?))))?;
+        for (user, id) in rows {
+            if self.is_granted_in(topic, user)? {
+                continue;
+            }
+            let delete = "DELETE FROM own_additions WHERE topic = ? AND user = ?";
+            self.gate.execute(delete, (topic.0, user.0))?;
+            if let Some((contact, role)) = group.find_overridden_grant(user, id) {
+                let change = QueuedChange::Grant { contacts: vec![contact], role };
+                self.insert_change(topic, &change, Some(REMOVED_CONCURRENTLY))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! Repeats the lookup of a granted user until one has started after the grant was saved.
+//!
+//! A device that is linked or recovered finds only the grants that are saved by then, so an earlier
+//! lookup can miss it. Until that lookup, the group's outbox is sealed only after a recent one.
+
+use hoska_group::{RevocationInbox, UserId};
+use hoska_wire::{Topic, codec};
+
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_sync::store::{LookupOutcome, SyncTime};
+
+impl Transaction<'_> {
+    /// Records a grant that is queued or has just been sealed. `outcome` is that of its lookup.
+    pub(crate) fn track_unsaved_grant(
+        &mut self,
+        topic: Topic,
+        inbox: &RevocationInbox,
+        outcome: Option<LookupOutcome>,
+    ) -> Result<(), Error> {
+        let row = (topic.0, inbox.user_id().0, codec::encode(inbox));
+        self.gate.execute("REPLACE INTO unsaved_grants VALUES (?, ?, ?, 0)", row)?;
+        if outcome.is_some() && !self.has_outdated_lookups(topic, Some(inbox.user_id()))? {
+            self.record_lookup_time(topic);
+        }
+        self.track_grant(topic, inbox, outcome)
+    }
+
+    /// Returns the outcome of the last lookup for the queued grant of `user`, if one has ended.
+    pub(crate) fn find_lookup_outcome(
+        &self,
+        topic: Topic,
+        user: UserId,
+    ) -> Result<Option<LookupOutcome>, Error> {
+        let query = "SELECT is_blocking FROM unsaved_grants LEFT JOIN unchecked_grants
+                     USING (topic, user) WHERE topic = ? AND user = ?";
+        Ok(match self.gate.query_optional(query, (topic.0, user.0), |row| row.get(0))? {
+            Some(None) => Some(LookupOutcome::Complete),
+            Some(Some(false)) => Some(LookupOutcome::Partial),
+            Some(Some(true)) | None => None,
+        })
+    }
+
+    /// Requests the last lookups for the grants that are saved, with their notices.
+    pub fn look_up_saved_grants(&mut self) -> Result<(), Error> {
+        let update = "UPDATE unsaved_grants SET is_saved = 1 WHERE NOT is_saved
+             AND topic NOT IN (SELECT topic FROM queued_changes WHERE error IS NULL
+                 UNION SELECT topic FROM queued_invitations UNION SELECT topic FROM withheld_invitations)";
+        if self.gate.has_row("SELECT 1 FROM unsaved_grants WHERE NOT is_saved", [])?
+            && !self.gate.has_row("SELECT 1 FROM uploads WHERE is_own AND operation IS NULL", [])?
+            && self.gate.execute(update, [])? > 0
+        {
+            let insert = "INSERT OR IGNORE INTO unchecked_grants
+                          SELECT user, topic, inbox, 0 FROM unsaved_grants WHERE is_saved";
+            self.gate.execute(insert, [])?;
+            self.memory.changes.has_unchecked_grants = true;
+        }
+        Ok(())
+    }
+
+    /// Records that a lookup of `user` for its grant in `topic` has ended.
+    pub(crate) fn finish_grant_lookup(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let delete = "DELETE FROM unsaved_grants WHERE topic = ? AND user = ? AND is_saved";
+        self.gate.execute(delete, (topic.0, user.0))?;
+        if self.memory.groups_awaiting_lookups.contains(&topic) {
+            self.record_lookup_time(topic);
+            if self.has_review(topic)? {
+                self.memory.groups_with_work.insert(topic);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the group wait for new lookups if its unsaved grants have no recent ones.
+    pub(crate) fn repeat_grant_lookups(&mut self, topic: Topic) -> Result<(), Error> {
+        if !self.memory.groups_awaiting_lookups.contains(&topic)
+            && self.has_outdated_lookups(topic, None)?
+        {
+            let replace = "REPLACE INTO unchecked_grants
+                           SELECT user, topic, inbox, 1 FROM unsaved_grants WHERE topic = ?";
+            self.gate.execute(replace, [topic.0])?;
+            self.memory.groups_awaiting_lookups.insert(topic);
+            self.memory.changes.has_unchecked_grants = true;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::repeat_grant_lookups`], for every group.
+    pub fn repeat_all_grant_lookups(&mut self) -> Result<(), Error> {
+        let query = "SELECT DISTINCT topic FROM unsaved_grants";
+        let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        topics.into_iter().try_for_each(|topic| self.repeat_grant_lookups(topic))
+    }
+
+    fn has_outdated_lookups(&self, topic: Topic, except: Option<UserId>) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM unsaved_grants WHERE topic = ? AND user IS NOT ?";
+        let is_outdated = |time: &SyncTime| *time < self.memory.sync_clock.get_min_sync_time();
+        Ok(self.gate.has_row(query, (topic.0, except.map(|user| user.0)))?
+            && self.memory.lookup_times.get(&topic).is_none_or(is_outdated))
+    }
+
+    fn record_lookup_time(&mut self, topic: Topic) {
+        self.memory.lookup_times.insert(topic, self.memory.sync_clock.get_time());
+    }
+}

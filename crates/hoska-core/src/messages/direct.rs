@@ -1,0 +1,153 @@
+//! One direct conversation per contact.
+
+use hoska_group::{Contact, Content, UserId};
+use hoska_wire::{EventId, Topic};
+
+use crate::outbox::drafts::derive_file_id;
+use crate::transaction::Transaction;
+use crate::{Admission, Engine};
+use hoska_base::Error;
+use hoska_base::model::{GroupId, NewGroup, NewMessage, OperationId, Role};
+use hoska_input::NewFile;
+
+/// The estimated cost of loading a group. It selects the cheaper of two equivalent searches.
+const KEY_LOOKUPS_PER_GROUP_LOAD: usize = 100;
+
+impl Engine {
+    /// Returns the existing direct conversation that `group` would duplicate, after adding to it any
+    /// devices that only the new contact has. `admission` is that of [`Self::prepare_group`].
+    pub fn reuse_direct_group(
+        &mut self,
+        group: &NewGroup,
+        admission: &Admission,
+    ) -> Result<Option<GroupId>, Error> {
+        if !group.direct || group.predecessor.is_some() {
+            return Ok(None);
+        }
+        // A user can have several contacts, of which any may have a newer device or a revocation.
+        let parse_log = |text: &String| text.parse().map(|Contact { log, .. }| log);
+        let logs: Result<Vec<_>, _> = group.contacts.iter().map(parse_log).collect();
+        let logs = logs.map_err(|error| Error::from_argument("contacts", error))?;
+        let peer = logs.first().map(|log| log.user_id());
+        let Some(peer) = peer.filter(|&peer| logs.iter().all(|log| log.user_id() == peer)) else {
+            return Ok(None);
+        };
+        let existing = self.transact(|transaction| {
+            let Some(topic) = transaction.find_direct_group(peer)? else { return Ok(None) };
+            let stored = transaction.get_joined_group(topic)?;
+            let lacks_entries = logs.iter().any(|log| stored.lacks_log_entries(log));
+            Ok(Some((topic, lacks_entries && transaction.is_live_in(topic)?)))
+        })?;
+        if let Some((group_id, true)) = existing {
+            let mut update = Admission::parse(&group.contacts)?;
+            update.lookups = admission.lookups.clone();
+            self.admit_members(group_id, &update, Role::Member)?;
+        }
+        Ok(existing.map(|(group_id, _)| group_id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns a refusal if the group is a direct conversation in which no other user would read.
+    pub fn find_missing_peer_refusal(
+        &mut self,
+        topic: Topic,
+    ) -> Result<Option<&'static str>, Error> {
+        let group = self.get_joined_group(topic)?;
+        let is_peer_missing = group.info().is_direct
+            && group.get_current_view().members.len() + group.list_dropped_users().len() < 2;
+        Ok(is_peer_missing
+            .then_some("the other user has left this direct conversation; start a new one"))
+    }
+
+    /// Lists the groups that [`Self::find_group_of_repeated_send`] searches for each of `key_count` keys.
+    pub fn list_repetition_candidates(
+        &mut self,
+        topic: Topic,
+        key_count: usize,
+    ) -> Result<Vec<Topic>, Error> {
+        let mut candidates = Vec::new();
+        if key_count == 0 {
+            return Ok(candidates);
+        }
+        let query = "SELECT other.topic FROM groups AS own CROSS JOIN groups AS other
+                     WHERE own.topic = ?1 AND own.is_direct AND other.is_direct AND other.topic != ?1";
+        for other in self.gate.query_all(query, [topic.0], |row| row.get(0).map(Topic))? {
+            if key_count < KEY_LOOKUPS_PER_GROUP_LOAD || self.is_same_conversation(other, topic)? {
+                candidates.push(other);
+            }
+        }
+        Ok(candidates)
+    }
+
+    /// Returns another group of the direct conversation `topic` that has a send with `idempotency_key`.
+    /// The group that clients select for a conversation changes when a second one arrives. A successor
+    /// has its own keys, unless the send repeats the content of `send`.
+    pub fn find_group_of_repeated_send(
+        &mut self,
+        topic: Topic,
+        candidates: &[Topic],
+        idempotency_key: Option<&str>,
+        send: Option<(&NewMessage, Option<&NewFile>)>,
+    ) -> Result<Option<Topic>, Error> {
+        let Some(key) = idempotency_key else { return Ok(None) };
+        for &other in candidates {
+            if let Some(id) = self.find_keyed_operation(other, key)?
+                && self.find_keyed_operation(topic, key)?.is_none()
+                && self.is_same_conversation(other, topic)?
+                && (self.get_joined_group(other)?.info().predecessor
+                    == self.get_joined_group(topic)?.info().predecessor
+                    || send.map_or(Ok(false), |send| self.has_content(other, id, send))?)
+            {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the keyed operation `id` has the text and location of `message`, and `file`.
+    fn has_content(
+        &mut self,
+        topic: Topic,
+        id: OperationId,
+        (message, file): (&NewMessage, Option<&NewFile>),
+    ) -> Result<bool, Error> {
+        let query =
+            "SELECT event_id, draft IS NOT NULL FROM operations WHERE id = ? AND message_id IS ?";
+        let parameters = (id.0, file.map(|file| derive_file_id(id, file).0));
+        let content = match self.gate.query_optional(query, parameters, |row| row.try_into())? {
+            Some((_, true)) => Some(self.get_draft(id)?.1.to_content(Vec::new())),
+            Some((Some(id), false)) => {
+                self.find_message(topic, EventId(id))?.map(|it| it.body.content)
+            }
+            _ => None,
+        };
+        let chunks = match &content {
+            Some(Content::Attachment(manifest)) => manifest.chunks.clone(),
+            _ => Vec::new(),
+        };
+        let message = NewMessage { parent: None, ..message.clone() };
+        Ok(content == Some(self.build_draft(topic, message, file.cloned())?.to_content(chunks)))
+    }
+
+    /// Both users can create one before either invitation arrives. Both then choose the lowest ID
+    /// among the groups without a successor, and prefer one with a predecessor.
+    fn find_direct_group(&mut self, peer: UserId) -> Result<Option<Topic>, Error> {
+        if peer == self.get_user_id()? {
+            return Ok(None);
+        }
+        let query = "SELECT topic FROM groups WHERE is_direct AND (last_epoch IS NULL OR is_pending) ORDER BY topic";
+        let (mut topics, mut predecessors) = (Vec::new(), Vec::new());
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            let group = self.get_joined_group(topic)?;
+            if group.get_current_view().find_member(peer).is_some()
+                && !self.has_queued_leave(topic)?
+            {
+                topics.push((group.info().predecessor.is_none(), topic));
+                predecessors.extend(group.info().predecessor);
+            }
+        }
+        topics.retain(|(_, topic)| !predecessors.contains(topic));
+        Ok(topics.into_iter().min().map(|(_, topic)| topic))
+    }
+}

@@ -1,0 +1,43 @@
+//! Keeps the unread counts and the urgent marks current as messages are applied.
+//!
+//! Each message of another user is counted when it is applied, unless its content type is unknown.
+//! The count is corrected when an `after_removal` mark changes or a duplicate is hidden, so it does
+//! not depend on arrival order.
+
+use hoska_group::Content;
+use hoska_wire::{Class, Envelope, EventId, Topic};
+
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_base::model::Sequence;
+
+impl Transaction<'_> {
+    /// Records another user's message, which was applied at `sequence`.
+    pub(crate) fn record_incoming_message(
+        &mut self,
+        envelope: &Envelope,
+        content: &Content,
+        sequence: Sequence,
+    ) -> Result<(), Error> {
+        self.edit_bucket(envelope)?.unread_count += u64::from(content.is_known());
+        if envelope.header().class == Class::Urgent {
+            self.add_urgent_mark(envelope, sequence)?;
+        }
+        Ok(())
+    }
+
+    /// Adds `delta` to the unread count if the message `id` is another user's and has not been read.
+    pub fn adjust_unread_count(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+        delta: i64,
+    ) -> Result<(), Error> {
+        let Some(message) = self.find_message(topic, id)? else { return Ok(()) };
+        if message.body.content.is_known() && self.is_incoming_and_unmarked(&message)? {
+            let bucket = self.edit_bucket(&message.envelope)?;
+            bucket.unread_count = bucket.unread_count.saturating_add_signed(delta);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! Submits the control events and notices that this device authors.
+
+use hoska_group::{
+    Author, AuthorError, Authored, ControlEvent, DeviceId, DeviceKeys, Group, LocalDevice, Notice,
+    seal_notice,
+};
+use hoska_wire::{Envelope, EventId, Topic, codec};
+use rand::rngs::StdRng;
+
+use crate::events::ingest::Source;
+use crate::events::records::Annotation;
+use crate::transaction::Transaction;
+use hoska_base::Error;
+
+impl Transaction<'_> {
+    /// Submits the events that `author` returns for the group and this device.
+    pub(crate) fn author_events(
+        &mut self,
+        topic: Topic,
+        author: impl FnOnce(&Group, LocalDevice, &mut StdRng) -> Result<Authored, AuthorError>,
+    ) -> Result<(), Error> {
+        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let authored = author(&group, signer.as_local(), &mut self.memory.environment.rng)?;
+        // Without this reference, the group changes in place instead of being copied.
+        drop(group);
+        self.submit(authored)
+    }
+
+    /// Applies and queues the events of one operation. A sibling that they admit gets the keyring,
+    /// and a restored user the keys that it has missed.
+    pub fn submit(&mut self, authored: Authored) -> Result<(), Error> {
+        let needs_sync = self.needs_sync_to_invite(&authored)?;
+        self.submit_events(authored, needs_sync)
+    }
+
+    /// Like [`Self::submit`]. `needs_sync` is the result of [`Self::needs_sync_to_invite`].
+    pub(crate) fn submit_events(
+        &mut self,
+        authored: Authored,
+        needs_sync: bool,
+    ) -> Result<(), Error> {
+        let Authored { group: topic, events, secrets, invitations } = authored;
+        self.check_sync(topic)?;
+        let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
+        let has_membership_event = events.iter().any(|event| event.header().key_id().is_some());
+        let group = self.find_group(topic)?.filter(|_| has_membership_event);
+        let mut restored = group.map(|group| group.list_absences()).unwrap_or_default();
+        // With all keys known first, a create event applies without waiting for its successor.
+        for (key_id, secret) in &secrets {
+            self.add_verified_secret(*key_id, secret)?;
+            self.memory.revocation_order.record_own_key(topic, *key_id);
+            for envelope in events.iter().filter(|envelope| envelope.id() == *key_id) {
+                let event = ControlEvent::open(envelope, &secret.derive_control_key());
+                self.add_held_keys(topic, &event.map_err(AuthorError::from)?)?;
+            }
+        }
+        let event_ids = Vec::from_iter(events.iter().map(Envelope::id));
+        for envelope in events {
+            self.queue_authored_event(&envelope, needs_sync)?;
+            let id = envelope.id();
+            self.admit(envelope, Source::Local)?;
+            self.adopt_grant(topic, id)?;
+        }
+        for invitation in &invitations {
+            self.submit_invitation(topic, invitation, needs_sync)?;
+        }
+        self.update_changed_groups()?;
+
+        let (Some(previous_view), Some(own)) = (previous_view, self.get_author()) else {
+            return Ok(());
+        };
+        let group = self.get_joined_group(topic)?;
+        self.announce_events(&group, &event_ids, &previous_view, needs_sync)?;
+        restored.retain(|absence| !group.list_absences().iter().any(|it| it.user == absence.user));
+        for entry in group.get_current_view().iter_roster() {
+            if previous_view.find_index(entry.author).is_none()
+                || restored.iter().any(|absence| absence.user == entry.author.user)
+            {
+                let Author { user, device } = entry.author;
+                if user == own.user {
+                    self.queue_keyring(topic, device)?;
+                } else {
+                    self.share_keys(&group, entry.author, &group.list_restored_keys(user))?;
+                }
+            }
+        }
+        if self.memory.is_synced(topic) { self.send_keyrings(topic) } else { Ok(()) }
+    }
+
+    pub(crate) fn queue_keyring(&mut self, topic: Topic, sibling: DeviceId) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO queued_keyrings VALUES (?, ?)";
+        self.gate.execute(insert, (topic.0, sibling.0))?;
+        self.memory.groups_with_work.insert(topic);
+        Ok(())
+    }
+
+    /// Sends the keyring to the new siblings that are still live. It waits for a sync or an export,
+    /// so that revoking a mistaken link before then keeps the history from that device.
+    pub(crate) fn send_keyrings(&mut self, topic: Topic) -> Result<(), Error> {
+        let delete = "DELETE FROM queued_keyrings WHERE topic = ? RETURNING device";
+        for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
+            let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+            self.share_keys(&group, Author { user, device }, &group.list_keys())?;
+            self.update_invitee_inboxes(topic)?;
+        }
+        Ok(())
+    }
+
+    /// Sends `recipient` those of the keys `key_ids` that it may have.
+    pub fn share_keys(
+        &mut self,
+        group: &Group,
+        recipient: Author,
+        key_ids: &[EventId],
+    ) -> Result<(), Error> {
+        let mut secrets = std::collections::HashMap::new();
+        for &key_id in key_ids {
+            secrets.insert(key_id, self.find_secret(key_id)?);
+        }
+        // A revocation that is known only from another group already ends the right to keys.
+        let known_log = self.find_known_log(recipient.user)?;
+        if known_log.is_some_and(|log| !group.is_live_with_log(recipient, &log)) {
+            return Ok(());
+        }
+        let shares =
+            group.share_keys(recipient, key_ids, |key_id| secrets.remove(&key_id).flatten());
+        let Some((recipient_keys, notices)) = shares else { return Ok(()) };
+        notices.iter().try_for_each(|notice| self.send_notice(&recipient_keys, notice))
+    }
+
+    pub fn send_notice(&mut self, recipient: &DeviceKeys, notice: &Notice) -> Result<(), Error> {
+        let memory = &mut *self.memory;
+        match seal_notice(&memory.secrets, recipient, notice, &mut memory.environment.rng) {
+            Ok(envelope) => self.submit_notice(&envelope),
+            // Another user's unusable key must not fail the transaction that processes its event.
+            Err(AuthorError::InvalidRecipient) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        self.queue_own_upload(envelope, None)?;
+        self.store_own_notice(envelope)
+    }
+
+    pub fn store_own_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        if let Some(candidate) = self.offer(envelope, Source::Local)?
+            && let Some(ready) = self.gate.check(candidate, [])?
+        {
+            self.gate.settle(ready, &codec::encode(&Annotation::Notice))?;
+        }
+        Ok(())
+    }
+}

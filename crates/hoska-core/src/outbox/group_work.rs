@@ -1,0 +1,242 @@
+//! What a group defers until it is synced: sealing its outbox, a due rotation and a review.
+
+use std::time::Duration;
+
+use const_format::formatcp;
+use hoska_group::SyncProgress;
+use hoska_wire::{Topic, codec};
+
+use super::sealing::Sealer;
+use crate::groups::blockers::Blocker;
+use crate::membership::queued_changes::QueuedChange;
+use crate::outbox::operation_states::{FAILED, IS_QUEUED};
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_base::model::{Membership, OperationId};
+use hoska_store::decode;
+
+/// The drafts that one transaction of pending work seals.
+const MAX_SEALED_COUNT: usize = 2048;
+const MAX_SEALED_BYTES: usize = 4 << 20;
+/// A batch of this size fits into the reserve of a full disk, and frees the pages for the next.
+const MAX_RESERVED_BYTES: usize = 64 << 10;
+/// How often deferred work checks whether the expired events of its group have returned.
+const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Transaction<'_> {
+    /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
+    pub fn run_group_work(&mut self) -> Result<(), Error> {
+        let topic = self.memory.select_group_for_work();
+        topic.map_or(Ok(()), |topic| self.repeat_grant_lookups(topic))?;
+        match topic.filter(|&topic| self.memory.is_synced(topic)) {
+            Some(topic) if self.gate.is_refetching(topic)? => {
+                self.memory.groups_with_work.remove(&topic);
+                self.limit_work_delay(REFETCH_POLL_INTERVAL);
+                Ok(())
+            }
+            Some(topic) => self.run_group_work_step(topic),
+            None => Ok(()),
+        }
+    }
+
+    /// Does one bounded step of the work of a group, synced or not.
+    pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.memory.is_recovery_inbox(topic) {
+            self.memory.groups_with_work.remove(&topic);
+            return self.finish_recovery();
+        }
+        if topic == self.memory.get_inbox() {
+            self.memory.groups_with_work.remove(&topic);
+            self.publish_migrated_log()?;
+            return self.queue_removals_from_new_groups();
+        }
+        if self.memory.is_sibling_inbox(topic) {
+            self.memory.groups_with_work.remove(&topic);
+            return self.run_sibling_inbox_work(topic);
+        }
+        self.update_changed_groups()?;
+        if self.memory.is_synced(topic) {
+            self.release_admissions(topic)?;
+        }
+        let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
+        self.run_queued_removals(topic)?;
+        // An exclusion requests a round. Without that wait, its review would decide as for an export.
+        if has_relays && self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
+            return Ok(());
+        }
+        self.rotate_if_due(topic)?;
+        self.run_review(topic)?;
+        self.send_keyrings(topic)?;
+        self.share_head_keys(topic)?;
+        self.record_migrated_group(topic)?;
+        // A readmission can release events, which may include a removal.
+        if self.gate.get_counts().pending > 0 {
+            return Ok(());
+        }
+        self.restore_due_absences(topic)?;
+        self.share_requested_keys(topic)?;
+        self.answer_key_requests(topic)?;
+        self.invite_unconfirmed_users(topic)?;
+        self.announce_unchecked_grants(topic)?;
+        // An export merges only the branches that this device has, so it releases none.
+        if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
+            self.release_invitations(topic)?;
+        }
+        self.review_restored_drafts(topic)?;
+        match self.find_blocker(topic)? {
+            None => self.seal_outbox(topic)?,
+            Some(Blocker::UnopenedExclusion) if self.needs_announced_keys(topic)? => {
+                self.request_announced_keys(topic)?;
+            }
+            Some(_) => {}
+        }
+        if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
+            self.memory.groups_with_work.remove(&topic);
+        }
+        Ok(())
+    }
+
+    /// Marks the groups that have an outbox, or need a rotation or review, as having work.
+    pub fn load_group_work(&mut self) -> Result<(), Error> {
+        let query = formatcp!(
+            "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
+             (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
+             OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
+             OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
+             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done
+                                                  UNION SELECT topic FROM own_grants WHERE is_removed
+                                                  UNION SELECT topic FROM queued_demotions))
+             OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)
+             OR topic IN (SELECT topic FROM key_requests WHERE needs_sync)"
+        );
+        self.memory
+            .groups_with_work
+            .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        if self.has_queued_removals(self.memory.get_inbox())?
+            || self.gate.has_row("SELECT 1 FROM unpublished_log", [])?
+            || self.gate.has_row("SELECT 1 FROM unsynced_former_siblings", [])?
+        {
+            self.memory.groups_with_work.insert(self.memory.get_inbox());
+        }
+        self.memory.groups_with_work.extend(self.list_groups_with_due_invitations()?);
+        self.load_invitee_inboxes()?;
+        self.load_reviews()
+    }
+
+    /// Fails the group's drafts, which keep their text, and its queued changes.
+    pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
+        );
+        self.gate.execute(update, (cause, topic.0))?;
+        self.fail_restored_drafts(topic, cause)?;
+        if self.get_membership(topic)? == Membership::Removed {
+            self.cancel_queued_leaves(topic)?;
+            // With an invitation, the events that admit this device are still to come.
+            if !self.has_invitation(topic)? {
+                self.cancel_queued_removals(topic)?;
+            }
+        }
+        // A member can leave a closed group, and a direct conversation that the other user has left.
+        let update = "UPDATE queued_changes SET error = ?1 WHERE topic = ?2 AND error IS NULL
+                      AND NOT (change = ?3 AND ?4)";
+        let can_leave = self.is_live_in(topic)?
+            && (self.is_closed(topic)? || self.find_missing_peer_refusal(topic)?.is_some());
+        self.gate
+            .execute(update, (cause, topic.0, codec::encode(&QueuedChange::Leave), can_leave))?;
+        self.update_invitee_inboxes(topic)
+    }
+
+    /// Returns whether a draft, a grant, a link or a rename can be sealed now instead of being queued.
+    pub(crate) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.has_current_round(topic)?
+            && !self.has_queued_removals(topic)?
+            && self.find_blocker(topic)?.is_none())
+    }
+
+    /// Returns whether the group is synced and has applied what its round has supplied. A pending
+    /// cascade may be about to apply a removal, and so may the part of it that exceeded the quota of
+    /// held events.
+    pub(crate) fn has_current_round(&mut self, topic: Topic) -> Result<bool, Error> {
+        if self.memory.is_synced(topic) {
+            self.repeat_grant_lookups(topic)?;
+        }
+        Ok(self.memory.is_synced(topic)
+            && self.gate.get_counts().pending == 0
+            && !self.gate.is_refetching(topic)?)
+    }
+
+    /// Returns true if the device has caught up with the group at some time. That allows no sealing.
+    pub fn has_current_view(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok((self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
+            || self.memory.is_synced(topic))
+            && self.gate.get_counts().pending == 0
+            && !self.gate.is_refetching(topic)?
+            && self.find_blocker(topic)? != Some(Blocker::UnopenedExclusion))
+    }
+
+    pub fn record_relay_contact(&mut self) -> Result<(), Error> {
+        Ok(self.gate.execute("INSERT OR IGNORE INTO relay_contacts VALUES (1)", []).map(drop)?)
+    }
+
+    /// Returns false if the device is offline and has only ever used files and LAN peers, so that no
+    /// catch-up with relays is to be expected.
+    pub(crate) fn uses_relays(&self) -> Result<bool, Error> {
+        Ok(!self.memory.are_relays_unreachable
+            || self.gate.has_row("SELECT 1 FROM relay_contacts", [])?)
+    }
+
+    /// Call it before adding to the group's outbox. Returns whether that is empty.
+    pub(crate) fn prepare_outbox_entry(&mut self, topic: Topic) -> Result<bool, Error> {
+        let is_empty = !self.has_outbox_entries(topic)?;
+        if is_empty {
+            self.memory.restart_redial(topic);
+        }
+        Ok(is_empty)
+    }
+
+    pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
+        let query = formatcp!(
+            "SELECT 1 FROM operations WHERE topic = ?1 AND {IS_QUEUED}
+             UNION ALL SELECT 1 FROM queued_changes WHERE topic = ?1 AND error IS NULL"
+        );
+        Ok(self.gate.has_row(query, [topic.0])?)
+    }
+
+    /// Seals a bounded batch of drafts and queued changes, in the order of their calls.
+    pub(crate) fn seal_outbox(&mut self, topic: Topic) -> Result<(), Error> {
+        let mut sealer = Sealer::new(topic);
+        let change_position = self.find_first_change_position(topic)?;
+        let max_bytes = if self.is_space_short { MAX_RESERVED_BYTES } else { MAX_SEALED_BYTES };
+        let mut byte_count = 0;
+        for _ in 0..MAX_SEALED_COUNT {
+            let query = formatcp!(
+                "SELECT position, ifnull(message_id, id), draft FROM operations
+                 WHERE topic = ? AND {IS_QUEUED} ORDER BY position"
+            );
+            let next: Option<(i64, [u8; 16], Vec<u8>)> =
+                self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
+            let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
+            if change_position.is_some_and(|position| position < next_position) {
+                self.seal_first_change(topic)?;
+                self.announce_unchecked_grants(topic)?;
+                return self.update_invitee_inboxes(topic);
+            }
+            let Some((position, id, draft)) = next.filter(|_| byte_count < max_bytes) else {
+                break;
+            };
+            byte_count += draft.len();
+            let (id, draft) = (OperationId(id), decode(&draft)?);
+            if self.adopt_sent_draft(topic, position, id, &draft)? {
+                continue;
+            }
+            match self.seal_operation(&mut sealer, position, Some(id), draft) {
+                Err(error) if error.is_refused_by_rules() => {
+                    return self.fail_drafts(topic, &error.to_string());
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! Decides when an operation is saved. See `journal/bug-file-is-saved-on-no-two-relays.md`.
+//!
+//! The same two relays of the current directory must have signed for its message and for every
+//! chunk. The device's control events and invitations of the group must be saved too, because a
+//! recipient finds the message only through them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use const_format::formatcp;
+use hoska_wire::expiry::Tombstone;
+use hoska_wire::placement::{PARTITION_COUNT, Partition, SAVED_RECEIPT_COUNT};
+use hoska_wire::{EventId, RelayId, Topic, codec};
+
+use crate::outbox::operation_states::{IS_UNSAVED, SAVED, SEALED};
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_sync::store::UploadPosition;
+
+/// Far below the shortest retention period.
+const MAX_RECEIPT_AGE_SECONDS: u64 = 24 * 3600;
+
+/// The uploads of an operation, each with the relays that have signed for it.
+type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
+
+/// Returns the value of `uploads.required_by` for a link that the homes of `partition` save. It sorts
+/// below every group ID, which is a hash.
+pub fn get_link_topic(partition: Partition) -> Topic {
+    let mut topic = Topic([0; 32]);
+    topic.0[30..].copy_from_slice(&partition.to_be_bytes());
+    topic
+}
+
+impl Transaction<'_> {
+    /// Saves the operation at the position `operation` if nothing remains to be uploaded for it. If
+    /// no two relays have all its events, it repeats those that two of `latest_signers` lack.
+    pub fn update_saved_state(
+        &mut self,
+        operation: i64,
+        latest_signers: BTreeSet<RelayId>,
+    ) -> Result<(), Error> {
+        let query = "SELECT topic FROM operations WHERE position = ?1 AND NOT EXISTS
+                     (SELECT 1 FROM uploads WHERE operation = ?1 AND has_receipts = 0)";
+        let topic = self.gate.query_optional(query, [operation], |row| row.get(0).map(Topic))?;
+        let Some(topic) = topic else { return Ok(()) };
+        if self.discard_old_receipts(topic, operation)? {
+            return Ok(());
+        }
+        let receipts = self.list_receipts(operation)?;
+        let signers = receipts.iter().map(|(_, relays)| relays.clone());
+        let relays = signers.reduce(|left, right| &left & &right).unwrap_or_default();
+        if relays.len() < SAVED_RECEIPT_COUNT {
+            return self.repeat_missing_uploads(&receipts, latest_signers);
+        }
+        let state = if self.has_required_uploads(topic)? {
+            let insert = "INSERT OR IGNORE INTO groups_awaiting_uploads VALUES (?)";
+            self.gate.execute(insert, [topic.0])?;
+            SEALED
+        } else {
+            self.gate.execute("DELETE FROM uploads WHERE operation = ?", [operation])?;
+            SAVED
+        };
+        let update = "UPDATE operations SET state = ?, relays = ?, error = NULL WHERE position = ?";
+        Ok(self.gate.execute(update, (state, codec::encode(&relays), operation)).map(drop)?)
+    }
+
+    /// Saves the operations that have waited for control events or invitations which are now saved
+    /// or discarded.
+    pub fn save_waiting_operations(&mut self) -> Result<(), Error> {
+        let query = "SELECT topic FROM groups_awaiting_uploads";
+        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+            if self.has_required_uploads(topic)? {
+                continue;
+            }
+            self.gate.execute("DELETE FROM groups_awaiting_uploads WHERE topic = ?", [topic.0])?;
+            let query = formatcp!(
+                "SELECT position FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state = {SEALED}"
+            );
+            for operation in self.gate.query_all(query, [topic.0], |row| row.get(0))? {
+                self.update_saved_state(operation, BTreeSet::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the uploads of operations whose events relays have deleted, according to `page`.
+    pub fn discard_expired_receipts(&mut self, page: &[Tombstone]) -> Result<(), Error> {
+        let query = "SELECT position FROM uploads
+                     WHERE id BETWEEN ? AND ? AND operation IS NOT NULL AND relays IS NOT NULL";
+        for tombstone in page {
+            let (first, last) = EventId::bound_prefix(&tombstone.id.0);
+            for position in self.gate.query_all(query, (first.0, last.0), |row| row.get(0))? {
+                self.discard_receipts(position)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Discards the receipts of `relay` for `ids`, and repeats the uploads that then have too few.
+    pub fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
+        let query = "SELECT position, relays FROM uploads WHERE id = ? AND has_receipts";
+        for id in ids {
+            let rows: Vec<(UploadPosition, Option<Vec<u8>>)> =
+                self.gate.query_all(query, [id.0], |row| row.try_into())?;
+            for (position, relays) in rows {
+                let mut relays = self.decode_receipts(relays.as_deref())?;
+                if relays.remove(&relay) && relays.len() < SAVED_RECEIPT_COUNT {
+                    self.discard_receipts(position)?;
+                } else {
+                    let update =
+                        "UPDATE uploads SET relays = ?1 WHERE position = ?2 AND relays != ?1";
+                    self.gate.execute(update, (codec::encode(&relays), position))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the uploads of `operation` that relays may have deleted since their receipts, and
+    /// returns whether there are any. A confirmed history includes the tombstones that would say so.
+    fn discard_old_receipts(&mut self, topic: Topic, operation: i64) -> Result<bool, Error> {
+        let query = "SELECT position FROM uploads
+                     WHERE operation = ? AND ifnull(abs(receipt_seconds - ?) > ?, 1)";
+        let parameters =
+            (operation, self.memory.environment.get_unix_seconds(), MAX_RECEIPT_AGE_SECONDS);
+        let positions = match self.memory.confirmed_topics.contains(&topic) {
+            true => Vec::new(),
+            false => self.gate.query_all(query, parameters, |row| row.get(0))?,
+        };
+        if positions.is_empty() || !self.has_retention() {
+            return Ok(false);
+        }
+        positions.into_iter().try_for_each(|position| self.discard_receipts(position))?;
+        Ok(true)
+    }
+
+    fn discard_receipts(&mut self, position: UploadPosition) -> Result<(), Error> {
+        let update = "UPDATE operations SET relays = NULL
+                      WHERE position = (SELECT operation FROM uploads WHERE position = ?)";
+        self.gate.execute(update, [position])?;
+        let update = "UPDATE uploads SET relays = NULL, receipt_seconds = NULL WHERE position = ?";
+        self.gate.execute(update, [position])?;
+        self.repeat_upload(position)
+    }
+
+    /// Returns whether this device has an unsaved link, or control event or invitation of the group.
+    pub fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM uploads WHERE required_by = ?1
+                     UNION ALL SELECT 1 FROM uploads WHERE required_by < ?2
+                     UNION ALL SELECT 1 FROM queued_invitations WHERE topic = ?1
+                     UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?1";
+        Ok(self.gate.has_row(query, (topic.0, get_link_topic(PARTITION_COUNT).0))?)
+    }
+
+    fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {
+        let query = "SELECT position, relays FROM uploads WHERE operation = ? ORDER BY position";
+        let rows: Vec<(_, Option<Vec<u8>>)> =
+            self.gate.query_all(query, [operation], |row| row.try_into())?;
+        let decode_row = |(position, relays): (_, Option<Vec<u8>>)| {
+            Ok((position, self.decode_receipts(relays.as_deref())?))
+        };
+        rows.into_iter().map(decode_row).collect()
+    }
+
+    /// The relays that have signed last are the likeliest to take the rest. Without two of them,
+    /// every upload is repeated.
+    fn repeat_missing_uploads(
+        &mut self,
+        receipts: &Receipts,
+        latest_signers: BTreeSet<RelayId>,
+    ) -> Result<(), Error> {
+        let mut targets = Vec::from_iter(latest_signers);
+        targets.sort_by_cached_key(|target| {
+            Reverse(receipts.iter().filter(|(_, relays)| relays.contains(target)).count())
+        });
+        targets.truncate(SAVED_RECEIPT_COUNT);
+        for (position, relays) in receipts {
+            if targets.iter().filter(|target| relays.contains(target)).count() < SAVED_RECEIPT_COUNT
+            {
+                self.repeat_upload(*position)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,230 @@
+//! Turns drafts into events under the key that the send rule selects.
+
+use std::sync::Arc;
+
+use const_format::formatcp;
+use hoska_group::{
+    Content, Group, KeySelection, KeyUsage, MessageDraft, OperationId, open_message, seal_message,
+};
+use hoska_wire::{Class, Envelope, EventId, Topic};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::drafts::Draft;
+use crate::events::buckets::MESSAGE_CLASSES;
+use crate::events::chains::Link;
+use crate::events::ingest::Source;
+use crate::groups::keyring::{KeyAccess, ReadKey};
+use crate::outbox::operation_states::SEALED;
+use crate::transaction::Transaction;
+use hoska_base::Error;
+
+/// On a 2G uplink, a chunk delays the text behind it by less than three seconds.
+const CHUNK_SIZE: usize = 16 << 10;
+/// It must change with [`CHUNK_SIZE`] and with the encoding of a chunk, or a nonce could be reused
+/// for another plaintext.
+const CHUNK_SEED_CONTEXT: &str = "hoska v1 chunk nonce seed";
+
+/// Seals consecutive drafts of one group within one transaction.
+pub struct Sealer {
+    topic: Topic,
+    /// The key of the previous draft, so that a batch reads its totals once.
+    current: Option<CurrentKey>,
+}
+
+struct CurrentKey {
+    key: Arc<ReadKey>,
+    message_count: u32,
+    next_counter: u32,
+}
+
+impl Sealer {
+    pub fn new(topic: Topic) -> Self {
+        Self { topic, current: None }
+    }
+}
+
+impl Transaction<'_> {
+    /// Seals and applies the draft of the operation at `position`, and queues its events.
+    pub(crate) fn seal_operation(
+        &mut self,
+        sealer: &mut Sealer,
+        position: i64,
+        operation_id: Option<OperationId>,
+        draft: Draft,
+    ) -> Result<(), Error> {
+        let Draft { parent, class, sent_at_seconds, .. } = draft;
+        let mut current = self.select_key(sealer, parent.map(|(_, key_id)| key_id))?;
+        let chunks = self.seal_chunks(&current.key, operation_id, &draft)?;
+        let content = draft.to_content(chunks.iter().map(Envelope::id).collect());
+        for chunk in &chunks {
+            self.submit_message(&current.key, position, chunk)?;
+        }
+        let author = self.get_signer()?.as_local().to_author();
+        let previous = self.edit_chain(sealer.topic, author)?.tips.last().copied();
+        let link = self.select_previous_link(sealer.topic, &current.key, previous)?;
+        let message = MessageDraft {
+            class,
+            parent: parent.map(|(id, _)| id),
+            counter: current.next_counter,
+            sequence: previous.map_or(0, |(sequence, _)| sequence.saturating_add(1)),
+            previous: link,
+            sent_at_seconds,
+            operation_id,
+            content: &content,
+        };
+        let (signer, rng) = (self.get_signer()?, &mut self.memory.environment.rng);
+        let ReadKey { view, content_key, .. } = &*current.key;
+        let envelope = seal_message(signer.as_local(), view, content_key, &message, rng)?;
+        self.submit_message(&current.key, position, &envelope)?;
+        self.record_sealed_operation(position, envelope.id())?;
+        current.message_count += 1;
+        current.next_counter = current.next_counter.saturating_add(1);
+        sealer.current = Some(current);
+        Ok(())
+    }
+
+    /// Starts a new branch if the frontier has lost the higher key of the `previous` message. A reader
+    /// that lacks part of a chain relies on its epochs never decreasing.
+    fn select_previous_link(
+        &mut self,
+        topic: Topic,
+        key: &ReadKey,
+        previous: Option<Link>,
+    ) -> Result<Option<EventId>, Error> {
+        let Some((_, id)) = previous else { return Ok(None) };
+        let is_ordered = id.key_prefix() == key.view.id.key_prefix()
+            || self.get_joined_group(topic)?.find_message_epoch(id) <= Some(key.view.epoch);
+        Ok(is_ordered.then_some(id))
+    }
+
+    pub(crate) fn record_sealed_operation(
+        &mut self,
+        position: i64,
+        event_id: EventId,
+    ) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL, error = NULL
+             WHERE position = ?"
+        );
+        Ok(self.gate.execute(update, (event_id.0, position)).map(drop)?)
+    }
+
+    fn select_key(
+        &mut self,
+        sealer: &mut Sealer,
+        parent_key: Option<EventId>,
+    ) -> Result<CurrentKey, Error> {
+        let topic = sealer.topic;
+        let mut previous = sealer.current.take();
+        if previous.is_none() {
+            self.check_sync(topic)?;
+            if let Some(refusal) = self.find_missing_peer_refusal(topic)? {
+                return Err(Error::NotPermitted(refusal.into()));
+            }
+            self.rotate_before_message(topic)?;
+        }
+        let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
+        if key_id.is_none() {
+            self.rotate_key(topic, parent_key)?;
+            key_id = self.apply_send_rule(topic, parent_key, None)?;
+        }
+        if let Some(current) = previous.take_if(|current| Some(current.key.view.id) == key_id) {
+            return Ok(current);
+        }
+        let Some(KeyAccess::Readable(key)) =
+            key_id.map(|id| self.get_key_access(topic, id)).transpose()?
+        else {
+            return Err(Error::NotPermitted(
+                "no key satisfies the send rule after a rotation".into(),
+            ));
+        };
+        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, key.view.epoch)?;
+        Ok(CurrentKey {
+            message_count: self.count_messages(topic, key.view.epoch, key.view.id)?,
+            next_counter: buckets.iter().map(|(_, bucket)| bucket.next_counter).max().unwrap_or(0),
+            key,
+        })
+    }
+
+    /// Returns the key to seal under, or `None` if the device must rotate first.
+    fn apply_send_rule(
+        &mut self,
+        topic: Topic,
+        parent_key: Option<EventId>,
+        current: Option<&CurrentKey>,
+    ) -> Result<Option<EventId>, Error> {
+        let signer = self.get_signer()?;
+        let group =
+            self.find_group(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+        let mut failure = None;
+        let selection =
+            group.select_key(signer.as_local(), parent_key, |key_id| match current {
+                Some(CurrentKey { key, message_count, .. }) if key.view.id == key_id => {
+                    Some(KeyUsage { secret: key.secret.clone(), message_count: *message_count })
+                }
+                _ => self.find_usage(&group, key_id).map_err(|error| failure = Some(error)).ok()?,
+            })?;
+        match (failure, selection) {
+            (Some(error), _) => Err(error),
+            (None, KeySelection::Use(key)) => Ok(Some(key.id)),
+            (None, KeySelection::Rotate) => Ok(None),
+        }
+    }
+
+    fn find_usage(&mut self, group: &Group, key_id: EventId) -> Result<Option<KeyUsage>, Error> {
+        let Some((secret, epoch)) = self.find_secret(key_id)?.zip(group.get_epoch(key_id)) else {
+            return Ok(None);
+        };
+        Ok(Some(KeyUsage {
+            secret,
+            message_count: self.count_messages(group.id(), epoch, key_id)?,
+        }))
+    }
+
+    /// Returns the events of the file of `draft`, if it has one. Their nonces are derived from the
+    /// key, the operation and the whole file, so a restored device can seal the very chunks that a
+    /// message of the original names.
+    pub(crate) fn seal_chunks(
+        &mut self,
+        key: &ReadKey,
+        operation_id: Option<OperationId>,
+        draft: &Draft,
+    ) -> Result<Vec<Envelope>, Error> {
+        let Some(file) = &draft.file else { return Ok(Vec::new()) };
+        let id = operation_id.map_or_else(|| self.memory.environment.rng.random(), |id| id.0);
+        let signer = self.get_signer()?;
+        let mut hasher = blake3::Hasher::new_derive_key(CHUNK_SEED_CONTEXT);
+        hasher.update(signer.secrets.seed()).update(&key.view.id.0).update(&id).update(&file.bytes);
+        let mut rng = StdRng::from_seed(hasher.finalize().into());
+        let seal_chunk = |bytes: &[u8]| {
+            let chunk = MessageDraft {
+                class: Class::Bulk,
+                parent: None,
+                counter: 0,
+                sequence: 0,
+                previous: None,
+                sent_at_seconds: 0,
+                operation_id: None,
+                content: &Content::Chunk(bytes.to_vec()),
+            };
+            Ok(seal_message(signer.as_local(), &key.view, &key.content_key, &chunk, &mut rng)?)
+        };
+        file.bytes.chunks(CHUNK_SIZE).map(seal_chunk).collect()
+    }
+
+    /// The signature is this device's own, so the message skips only the verifier.
+    pub(crate) fn submit_message(
+        &mut self,
+        key: &ReadKey,
+        position: i64,
+        envelope: &Envelope,
+    ) -> Result<(), Error> {
+        let message = open_message(envelope, &key.content_key).map_err(Error::from_corruption)?;
+        self.queue_own_upload(envelope, Some(position))?;
+        match self.offer(envelope, Source::Local)? {
+            Some(candidate) => self.apply_message(candidate, envelope, key, &message),
+            None => self.restore_chunk(envelope),
+        }
+    }
+}

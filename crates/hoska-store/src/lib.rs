@@ -1,0 +1,19 @@
+//! The files of a device's store: the SQLite database with its migrations, the redo log and the
+//! reserve of disk space.
+
+pub mod database;
+pub mod redo_log;
+pub mod reserve;
+pub mod schema;
+pub mod sqlite;
+mod verified_file;
+
+use hoska_base::Error;
+use hoska_wire::codec;
+use serde::de::DeserializeOwned;
+pub use verified_file::VerifiedFile;
+
+/// Decodes a value that this device stored.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    codec::decode(bytes).map_err(Error::from_corruption)
+}

@@ -1,0 +1,90 @@
+//! Acts on the outcomes of rounds.
+
+use hoska_wire::Class;
+
+use super::Client;
+use crate::Time;
+use crate::confirmations::get_fallback_timeout;
+use crate::publisher::Repair;
+use crate::reconciler::Report;
+use crate::store::Replica;
+use hoska_base::Error;
+
+impl Client {
+    /// Call it only when every arrival is committed.
+    pub(super) fn advance_catch_up(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.history.advance(replica, &mut self.links, now)?;
+        for (topic, ids) in std::mem::take(&mut self.publisher.saved_imports) {
+            self.reconciler.record_saved_imports(topic, ids, now);
+        }
+        let find_published_class = |topic| match self.subscriptions.has_imports(topic) {
+            // The device's own sends may never pause, and a repair skips those that are queued.
+            true => self.publisher.find_repaired_class(topic),
+            false => self.publisher.is_publishing(topic).then_some(Class::Control),
+        };
+        let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
+        for report in self.reconciler.advance(replica, sink, find_published_class, now)? {
+            self.handle_report(replica, report, now)?;
+        }
+        if !replica.get_groups_with_drafts().is_empty() {
+            self.links.expedite_standby();
+        }
+        let is_downloading = |topic| self.reconciler.has_differences(topic, Class::Control);
+        self.confirmations.advance(replica, is_downloading, now);
+        self.refresh_awaited_topics(replica, now);
+        let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
+        if is_caught_up && !self.is_caught_up {
+            self.links.last_error = None;
+            // No round covers a chunk or a parent from before the grant that was saved during the gap.
+            if replica.get_request_delay().is_some() {
+                replica.expedite_requests()?;
+            }
+        }
+        self.is_caught_up = is_caught_up;
+        Ok(())
+    }
+
+    fn handle_report(
+        &mut self,
+        replica: &mut impl Replica,
+        report: Report,
+        now: Time,
+    ) -> Result<(), Error> {
+        match report {
+            Report::Finished { topic, class, path, confirmation_time } => {
+                if let Some(link) = self.links.get(path.connection)
+                    && self.subscriptions.is_subscribed(topic)
+                {
+                    let timeout = get_fallback_timeout(link.get_bounded_round_trip());
+                    let (key, is_confirmed) = ((topic, class), confirmation_time.is_some());
+                    self.confirmations.record_round(replica, key, is_confirmed, timeout, now);
+                    if class == Class::Control {
+                        let (key, timeout) =
+                            ((topic, path), timeout + self.estimate_subscription_time(now));
+                        self.freshness.record_round(replica, key, confirmation_time, timeout, now);
+                        self.reconciler.verify_chunk_receipts(replica, topic, path)?;
+                    }
+                }
+                if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
+                    replica.finish_carrying(topic)?;
+                    self.publisher.imported_topics.remove(&topic);
+                }
+            }
+            Report::Surplus { topic, class, epoch, ids, path } => {
+                if self.subscriptions.has_imports(topic) {
+                    self.publisher.imported_topics.insert(topic);
+                }
+                let relay = Some(path.relay);
+                let repair =
+                    Repair { ids, includes_orphans: !self.history.has_outage(topic), relay };
+                self.publisher.queue_repair(topic, class, epoch, repair);
+            }
+            Report::Recovered(connection) => self.links.prefer_auditor(connection, now),
+        }
+        Ok(())
+    }
+}

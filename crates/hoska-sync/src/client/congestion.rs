@@ -1,0 +1,72 @@
+//! Clears the downlink for the rounds that drafts wait for.
+//!
+//! Live events are the only traffic that no window of the device limits. If they exceed the link's
+//! rate, an answer queues behind them for longer than its round allows sealing, and their packets
+//! displace those of the other connections. Closing the connection is the only way to drop that queue.
+//! The same holds for the pages that were requested before the link's rate has fallen.
+
+use std::time::Duration;
+
+use hoska_wire::fragment::MAX_INLINE_LENGTH;
+
+use super::Client;
+use crate::confirmations::get_fallback_timeout;
+use crate::{ConnectionId, Time};
+
+/// Bounds how long downloads pause for one attempt, beside the round trips of a handshake and a round.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_ROUND_TRIP_COUNT: u32 = 4;
+/// Over 2G, fewer bytes arrive before a new connection would be ready.
+const MAX_SLOW_REQUEST_LENGTH: usize = 3 * MAX_INLINE_LENGTH;
+
+impl Client {
+    /// Closes the connections that owe pages whose length was chosen for a much faster link.
+    pub(super) fn discard_oversized_pages(&mut self, now: Time) {
+        for connection in Vec::from_iter(self.sessions.keys().copied()) {
+            if self.links.get(connection).is_some_and(|link| link.has_slowed_down(now))
+                && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH
+            {
+                self.replace_connection(connection, now);
+            }
+        }
+    }
+
+    /// Closes the connections whose live streams delay drafts, and pauses the others' streams.
+    pub(super) fn relieve_downlink(&mut self, now: Time) {
+        let has_drafts = self.freshness.get_request_time().is_some();
+        let is_lagging = self
+            .links
+            .iter_auditors()
+            .chain(self.links.edge())
+            .any(|id| self.links.get(id).is_some_and(|link| link.is_lagging(now)));
+        // A buffer that delays all connections has also dropped packets of each, and TCP needs longer
+        // to recover from that than a handshake takes.
+        let is_buffer_full = is_lagging && !self.links.get_queue_delay().is_zero();
+        for connection in Vec::from_iter(self.sessions.keys().copied()) {
+            let Some(link) = self.links.get(connection) else { continue };
+            if has_drafts && (is_buffer_full || link.is_lagging(now)) {
+                let round_trip = link.get_bounded_round_trip() + link.queue_delay;
+                self.pause_end_time = Some(now + MAX_PAUSE + round_trip * PAUSE_ROUND_TRIP_COUNT);
+                self.replace_connection(connection, now);
+            }
+        }
+        self.pause_end_time = self.get_pause_end_time(now).filter(|time| now < *time);
+        // Fetches of the announced events would put a second copy of that queue before the answers.
+        let mut links = self.sessions.keys().filter_map(|id| self.links.get(*id));
+        self.reconciler.is_paused = self.pause_end_time.is_some()
+            || (has_drafts && links.any(|link| link.has_live_queue(now)));
+    }
+
+    /// Closes a connection whose relay is reachable, so the others do not stand in for that relay
+    /// before it is redialed.
+    fn replace_connection(&mut self, connection: ConnectionId, now: Time) {
+        let Some(link) = self.links.get(connection) else { return };
+        self.freshness.restart_fallbacks(get_fallback_timeout(link.get_bounded_round_trip()), now);
+        self.links.remove_link(connection);
+    }
+
+    pub(super) fn get_pause_end_time(&self, now: Time) -> Option<Time> {
+        let is_waiting = self.freshness.get_request_time().is_some() || self.outage.is_some();
+        self.pause_end_time.map(|time| if is_waiting { time } else { now })
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeps the subscriptions in step with the roles of the connections and with the replica's topics.
+
+use hoska_wire::Topic;
+use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
+
+use super::Client;
+use crate::confirmations::get_fallback_timeout;
+use crate::link::MAX_ROUND_TRIP;
+use crate::reconciler::SYNCED_CLASSES;
+use crate::session::Session;
+use crate::store::Replica;
+use crate::subscriptions::InterestChange;
+use crate::{ConnectionId, Time};
+use hoska_base::Error;
+
+/// The subscriptions of a new auditor that leave at once, which is one packet. More would keep the
+/// edge's publishes and comparisons from a 2G uplink for seconds.
+const MAX_IMMEDIATE_AUDIT_COUNT: usize = 32;
+
+impl Client {
+    pub(super) fn collect_changes(&mut self, replica: &mut impl Replica) {
+        let changes = replica.take_changes();
+        self.has_new_interests |= changes.has_new_interests;
+        if changes.has_unchecked_grants {
+            self.lookups.notice_unchecked_grants();
+        }
+        if changes.has_new_uploads {
+            self.publisher.notice_new_uploads();
+        }
+        for topic in changes.stale_topics {
+            self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
+            self.confirmations.reset_topic(replica, topic);
+            self.freshness.reset_topic(replica, topic);
+            self.is_caught_up = false;
+        }
+        for topic in changes.imported_topics {
+            self.reconciler.record_import(topic);
+            self.publisher.record_import(topic);
+        }
+        for topic in self.publisher.take_unblocked_topics() {
+            self.reconciler.record_import(topic);
+        }
+    }
+
+    pub(super) fn follow_changes(
+        &mut self,
+        replica: &mut impl Replica,
+        now: Time,
+    ) -> Result<(), Error> {
+        self.follow_roles(replica, now);
+        self.collect_changes(replica);
+        if !self.has_new_interests || self.links.is_offline {
+            return Ok(());
+        }
+        let changes = self.subscriptions.replace_interests(replica.list_topics()?);
+        self.has_new_interests = false;
+        self.history.invalidate_outages();
+        for (old, new) in &changes {
+            new.iter().for_each(|new| self.reconciler.set_interest(new));
+            let Some(old) = old else { continue };
+            match new {
+                None => self.reconciler.remove_topic(old.topic),
+                Some(new) if new.message_epochs != old.message_epochs => {
+                    self.confirmations.reset_messages(replica, old.topic);
+                }
+                Some(_) => {}
+            }
+            if !self.subscriptions.is_subscribed(old.topic) {
+                self.confirmations.reset_topic(replica, old.topic);
+                self.freshness.reset_topic(replica, old.topic);
+                self.sessions.values_mut().for_each(|session| session.forget_versions(old.topic));
+            }
+        }
+        for (&connection, session) in &self.sessions {
+            let frames = self.subscriptions.build_frames(&changes, session.mode);
+            frames.iter().for_each(|frame| self.links.send(connection, frame));
+        }
+        Ok(())
+    }
+
+    /// Subscribes each connection that has a new role, and compares every topic through it.
+    pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
+        let edge = self.links.edge();
+        if edge != std::mem::replace(&mut self.edge, edge) {
+            // The promotion of an auditor that has been subscribed all along leaves the device synced.
+            if !edge.and_then(|id| self.links.get(id)).is_some_and(|link| link.has_overlapped_edge)
+            {
+                self.mark_unsynced(replica);
+            }
+            (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);
+            // A relay that has failed may have lost messages, which only a round shows.
+            self.reconciler.unblock_messages();
+        }
+        let is_backed_up = |id| self.publisher.is_backed_up(id) || self.downloads.is_blocked(id);
+        let routes = self.links.list_routes(is_backed_up, now);
+        self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));
+        for route in self.reconciler.routes() {
+            if route.is_responsive && !self.sessions.contains_key(&route.connection) {
+                let timeout = get_fallback_timeout(route.round_trip.min(MAX_ROUND_TRIP));
+                self.freshness.record_lost_connection(timeout, now);
+            }
+        }
+        self.reconciler.set_routes(&routes, self.get_request_delay(), now);
+        let mut new_connections = Vec::new();
+        for connection in routes.iter().map(|route| route.connection) {
+            let is_edge = Some(connection) == edge && self.pause_end_time.is_none();
+            let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
+            match self.sessions.get_mut(&connection) {
+                Some(session) if session.mode == mode => continue,
+                Some(session) => {
+                    session.mode = mode;
+                    self.links.send(connection, &DeviceFrame::SetMode(mode));
+                    for topic in self.subscriptions.list_topics() {
+                        self.restart_stream(connection, topic);
+                    }
+                }
+                None => {
+                    self.sessions.insert(connection, Session::new(mode));
+                    new_connections.push(connection);
+                }
+            }
+            self.streams.cancel_checks(|_, other| other == connection);
+        }
+        if new_connections.is_empty() {
+            return;
+        }
+        self.freshness.revoke_fallbacks(replica, now);
+        // The comparisons that drafts wait for precede the other subscriptions, which take seconds on 2G.
+        let (preferred, others): (Vec<_>, Vec<_>) =
+            self.subscriptions.list_as_changes().into_iter().partition(|(_, new)| {
+                new.as_ref().is_some_and(|new| self.reconciler.is_preferred(new.topic))
+            });
+        if !preferred.is_empty() {
+            self.subscribe_topics(&new_connections, &preferred);
+            let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
+            if let Err(error) = self.reconciler.start_preferred_rounds(replica, sink, now) {
+                self.restart_downloads(replica, &error, now);
+            }
+        }
+        self.subscribe_topics(&new_connections, &others);
+    }
+
+    fn subscribe_topics(&mut self, connections: &[ConnectionId], changes: &[InterestChange]) {
+        for &connection in connections {
+            let Some(session) = self.sessions.get_mut(&connection) else { continue };
+            let immediate_count = match session.mode {
+                SubscriptionMode::Deliver => changes.len(),
+                SubscriptionMode::Audit => changes.len().min(MAX_IMMEDIATE_AUDIT_COUNT),
+            };
+            let (immediate, deferred) = changes.split_at(immediate_count);
+            session.deferred_topics.extend(iter_new_topics(deferred));
+            let frames = self.subscriptions.build_frames(immediate, session.mode);
+            frames.iter().for_each(|frame| self.links.send(connection, frame));
+            iter_new_topics(changes).for_each(|topic| self.restart_stream(connection, topic));
+        }
+    }
+}
+
+fn iter_new_topics(changes: &[InterestChange]) -> impl Iterator<Item = Topic> {
+    changes.iter().filter_map(|(_, new)| Some(new.as_ref()?.topic))
+}

@@ -1,0 +1,117 @@
+//! Tells the replica when it has caught up with a topic. Sealing also needs [`crate::freshness`].
+//!
+//! One holder may be stale or dishonest, so a class is confirmed by rounds on two disjoint paths with
+//! complete holders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_wire::{Class, Topic};
+
+use crate::Time;
+use crate::reconciler::SYNCED_CLASSES;
+use crate::store::Replica;
+
+/// How long drafts wait for a confirmation after the first round. A side of a partition may never
+/// get one, and must still deliver within ten seconds.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Added to it: a second handshake, a comparison and a page.
+const FALLBACK_ROUND_TRIP_COUNT: u32 = 4;
+
+/// Returns how long after a first round the device may still reach a path that confirms it.
+pub(super) fn get_fallback_timeout(round_trip: Duration) -> Duration {
+    FALLBACK_TIMEOUT + round_trip * FALLBACK_ROUND_TRIP_COUNT
+}
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    confirmed: BTreeSet<(Topic, Class)>,
+    /// The topics with a round of control events. The value is `None` once the topic is synced.
+    fallbacks: BTreeMap<Topic, Option<Fallback>>,
+    is_suspended: bool,
+}
+
+struct Fallback {
+    /// When the topic counts as synced, unless control events are being downloaded.
+    time: Time,
+    /// When it does in any case.
+    max_time: Time,
+}
+
+impl Confirmations {
+    /// Records a committed round of a subscribed topic.
+    pub fn record_round(
+        &mut self,
+        replica: &mut impl Replica,
+        (topic, class): (Topic, Class),
+        is_confirmed: bool,
+        timeout: Duration,
+        now: Time,
+    ) {
+        if class == Class::Control && is_confirmed {
+            self.fallbacks.insert(topic, None);
+            replica.set_control_synced(topic, !self.is_suspended);
+        } else if class == Class::Control {
+            let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
+            self.fallbacks.entry(topic).or_insert(Some(fallback));
+        }
+        if is_confirmed
+            && self.confirmed.insert((topic, class))
+            && SYNCED_CLASSES.iter().all(|class| self.confirmed.contains(&(topic, *class)))
+        {
+            replica.set_history_confirmed(topic, true);
+        }
+    }
+
+    /// Applies the fallbacks that are due.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        is_downloading: impl Fn(Topic) -> bool,
+        now: Time,
+    ) {
+        for (&topic, entry) in &mut self.fallbacks {
+            let is_due = |fallback: &mut Fallback| {
+                now >= if is_downloading(topic) { fallback.max_time } else { fallback.time }
+            };
+            if entry.take_if(is_due).is_some() {
+                replica.set_control_synced(topic, !self.is_suspended);
+            }
+        }
+    }
+
+    /// No topic is synced while every connection is silent.
+    pub fn set_suspended(&mut self, replica: &mut impl Replica, is_suspended: bool) {
+        if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
+            for (topic, fallback) in &self.fallbacks {
+                replica.set_control_synced(*topic, fallback.is_none() && !is_suspended);
+            }
+        }
+    }
+
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        let fallbacks = self.fallbacks.values().flatten();
+        fallbacks
+            .map(|fallback| if now < fallback.time { fallback.time } else { fallback.max_time })
+            .min()
+    }
+
+    /// Forgets the rounds of messages, because the device may lack some of the epochs it can read.
+    pub fn reset_messages(&mut self, replica: &mut impl Replica, topic: Topic) {
+        SYNCED_CLASSES[1..].iter().for_each(|class| self.reset_class(replica, topic, *class));
+    }
+
+    /// Forgets the rounds of `class`. The caller must restart them.
+    pub fn reset_class(&mut self, replica: &mut impl Replica, topic: Topic, class: Class) {
+        self.confirmed.remove(&(topic, class));
+        replica.set_history_confirmed(topic, false);
+    }
+
+    /// Forgets all rounds of a topic whose live events the device may have missed.
+    pub fn reset_topic(&mut self, replica: &mut impl Replica, topic: Topic) {
+        self.reset_messages(replica, topic);
+        self.confirmed.remove(&(topic, Class::Control));
+        self.fallbacks.remove(&topic);
+        replica.set_control_synced(topic, false);
+    }
+}

@@ -1,0 +1,147 @@
+//! Which relays the device reaches through each connection, by the reports of those connections.
+
+use std::time::Duration;
+
+use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
+use hoska_wire::query::Query;
+use hoska_wire::{RelayId, Topic, WrapHint};
+
+use super::Links;
+use crate::link::{Link, Phase};
+use crate::path::{Path, Route};
+use crate::reconciler::QuerySink;
+use crate::{ConnectionId, Time};
+
+impl QuerySink for Links {
+    fn send_query(
+        &mut self,
+        path: Path,
+        topic: Topic,
+        wrap_hint: WrapHint,
+        query: Query,
+    ) -> RequestId {
+        let holder = Holder::Exactly(path.holder);
+        let build_frame =
+            |request_id| DeviceFrame::Query { request_id, topic, wrap_hint, holder, query };
+        // A request on a connection that has just closed is released with the others.
+        self.get_mut(path.connection).map_or(RequestId::MAX, |link| link.send_request(build_frame))
+    }
+}
+
+impl Links {
+    pub fn send(&mut self, connection: ConnectionId, frame: &DeviceFrame) {
+        self.get_mut(connection).into_iter().for_each(|link| link.send(frame));
+    }
+
+    /// Lists the subscribed connections, edge first.
+    pub fn list_routes(
+        &self,
+        is_backed_up: impl Fn(ConnectionId) -> bool,
+        now: Time,
+    ) -> Vec<Route> {
+        let to_route = |(connection, link): (ConnectionId, &Link)| Route {
+            connection,
+            relay: link.relay,
+            unreachable_relays: link.unreachable_relays.clone(),
+            is_responsive: link.is_responsive(now),
+            is_backed_up: is_backed_up(connection),
+            fragment_time: link.last_fragment_progress,
+            round_trip: link.round_trip,
+            receive_rate: link.receive_rate.get_rate(now),
+        };
+        self.iter_subscribed().map(to_route).collect()
+    }
+
+    /// Records a report, which is also evidence against the device's own connections to `relays`.
+    pub fn handle_unreachable(
+        &mut self,
+        connection: ConnectionId,
+        relays: Vec<RelayId>,
+        now: Time,
+    ) {
+        // The reporter can replace these without a handshake, so their old lateness is no excuse.
+        for id in self.subscribed.iter().take_while(|id| **id != connection) {
+            let link = self.links.get_mut(id).filter(|link| relays.contains(&link.relay));
+            link.into_iter().for_each(Link::forget_lateness);
+        }
+        // They would otherwise count as routes until a heartbeat is overdue.
+        for link in self.links.values_mut().filter(|link| relays.contains(&link.relay)) {
+            link.send_ping(now);
+            // All devices of a failed relay get this report at once.
+            self.dialer.delay_replacement(now);
+        }
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.unreachable_relays = relays;
+        }
+    }
+
+    /// Returns the homes of `topic`, then its stand-ins.
+    pub fn rank_holders(&self, topic: Topic) -> Vec<RelayId> {
+        rank_relays(&self.directory, get_partition(&topic))
+    }
+
+    pub fn list_homes(&self, topic: Topic) -> Vec<RelayId> {
+        self.rank_holders(topic).iter().take(HOME_COUNT).copied().collect()
+    }
+
+    /// Lists the homes that the relay of `connection` has not reported as unreachable.
+    pub fn list_reachable_homes(&self, connection: ConnectionId, topic: Topic) -> Vec<RelayId> {
+        let mut homes = self.list_homes(topic);
+        if let Some(link) = self.links.get(&connection) {
+            homes.retain(|home| link.reaches_relay(home));
+        }
+        homes
+    }
+
+    pub(super) fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {
+        connection.is_some_and(|id| self.links[&id].unreachable_relays.len() >= SAVED_RECEIPT_COUNT)
+    }
+
+    /// Iterates over the standby and then the listeners.
+    pub fn iter_auditors(&self) -> impl Iterator<Item = ConnectionId> {
+        self.subscribed.iter().skip(1).copied()
+    }
+
+    /// Iterates over the subscribed connections whose relays owe no frame that was due by `time`.
+    pub fn iter_answering(&self, time: Time) -> impl Iterator<Item = ConnectionId> {
+        let links = self.iter_subscribed().filter(move |(_, link)| link.is_answering(time));
+        links.map(|(connection, _)| connection)
+    }
+
+    /// Returns whether an attempt has been neither accepted nor refused.
+    pub fn has_unanswered_attempt(&self) -> bool {
+        self.links.values().any(|link| link.phase == Phase::Connecting)
+    }
+
+    /// Returns the least time that a relay took to accept a connection whose handshake is pending.
+    pub fn find_accept_delay(&self) -> Option<Duration> {
+        self.iter_accept_delays(Time::ZERO).min()
+    }
+
+    /// Returns the greatest such time among the connections accepted since `time`. A hung relay may have
+    /// accepted an earlier one while the link was faster.
+    pub fn find_max_accept_delay_since(&self, time: Time) -> Option<Duration> {
+        self.iter_accept_delays(time).max()
+    }
+
+    fn iter_accept_delays(&self, min_accept_time: Time) -> impl Iterator<Item = Duration> {
+        let links = self.links.values().filter(move |link| link.last_progress >= min_accept_time);
+        links.filter_map(|link| match link.phase {
+            Phase::Accepted => Some(link.last_progress.saturating_sub(link.started_at)),
+            Phase::Connected | Phase::AwaitingWelcome(_) if self.has_refused(link) => {
+                Some(link.round_trip)
+            }
+            _ => None,
+        })
+    }
+
+    /// Iterates over the edge and the auditors.
+    pub(super) fn iter_subscribed(&self) -> impl Iterator<Item = (ConnectionId, &Link)> {
+        self.subscribed.iter().map(|id| (*id, &self.links[id]))
+    }
+
+    pub(super) fn iter_reported_relays(&self) -> impl Iterator<Item = &RelayId> {
+        self.iter_subscribed().flat_map(|(_, link)| &link.unreachable_relays)
+    }
+}

@@ -1,0 +1,209 @@
+//! Reads one revocation inbox over several paths. A path is a relay and the holder that it asks.
+
+use std::collections::BTreeMap;
+
+use hoska_group::{RevocationInbox, UserLog};
+use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
+use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::query::{Answer, Query, Range};
+use hoska_wire::{Class, Envelope, RelayId, WrapHint};
+
+use crate::links::Links;
+use crate::store::LookupOutcome;
+use crate::{ConnectionId, Time};
+
+/// Most inboxes are empty, and a relay forwards more queries at once if their pages are small.
+const FIRST_PAGE_BYTES: u32 = 4 << 10;
+const PAGE_BYTES: u32 = 32 << 10;
+
+pub(super) struct Lookup {
+    inbox: RevocationInbox,
+    reads: BTreeMap<ConnectionId, Read>,
+    /// Runs from the end of the first read, so one relay cannot prolong the lookup.
+    pub deadline: Option<Time>,
+}
+
+/// Asks one holder after another through one relay, until a complete one has sent everything.
+struct Read {
+    relay: RelayId,
+    /// The current holder is last.
+    holders: Vec<RelayId>,
+    /// The first other relay that has refused for overload.
+    overloaded_holder: Option<RelayId>,
+    /// The current holder's position.
+    skip: u64,
+    state: ReadState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadState {
+    NeedsHolder,
+    NeedsPage,
+    InFlight(RequestId),
+    Complete,
+    Exhausted,
+}
+
+/// What a relay has responded to a query.
+pub(super) enum Response {
+    Answer { answer: Answer, is_complete: bool },
+    Overloaded,
+    Refused,
+}
+
+impl Lookup {
+    pub fn new(inbox: RevocationInbox) -> Self {
+        Self { inbox, reads: BTreeMap::new(), deadline: None }
+    }
+
+    /// Starts a read for each new relay, and again for one whose connection has changed.
+    pub fn update_reads(&mut self, connections: &BTreeMap<RelayId, ConnectionId>) {
+        self.reads.retain(|id, read| read.has_ended() || connections.get(&read.relay) == Some(id));
+        for (&relay, &connection) in connections {
+            if self.reads.values().all(|read| read.relay != relay) {
+                let state = ReadState::NeedsHolder;
+                self.reads.insert(
+                    connection,
+                    Read { relay, holders: Vec::new(), overloaded_holder: None, skip: 0, state },
+                );
+            }
+        }
+    }
+
+    /// Sends the next query through `connection`, if one is due.
+    pub fn send_query(&mut self, connection: ConnectionId, links: &mut Links) -> Option<RequestId> {
+        if self.reads.get(&connection)?.state == ReadState::NeedsHolder {
+            let holder = self.select_holder(connection, links);
+            let read = self.reads.get_mut(&connection)?;
+            read.holders.extend(holder);
+            read.skip = 0;
+            read.state = holder.map_or(ReadState::Exhausted, |_| ReadState::NeedsPage);
+        }
+        let read =
+            self.reads.get_mut(&connection).filter(|read| read.state == ReadState::NeedsPage)?;
+        let holder = Holder::Exactly(*read.holders.last()?);
+        let request_id = links.get_mut(connection)?.send_request(|request_id| DeviceFrame::Query {
+            request_id,
+            topic: self.inbox.topic(),
+            wrap_hint: WrapHint([0; 4]),
+            holder,
+            query: Query::Read {
+                range: Range { class: Class::Control, first: 0, last: 0 },
+                skip: read.skip,
+                end: None,
+                max_bytes: if read.skip == 0 { FIRST_PAGE_BYTES } else { PAGE_BYTES },
+            },
+        });
+        read.state = ReadState::InFlight(request_id);
+        Some(request_id)
+    }
+
+    /// Advances the read that sent `request`, and appends the logs in `response` to `logs`.
+    pub fn handle_response(
+        &mut self,
+        (connection, request_id): (ConnectionId, RequestId),
+        response: Response,
+        logs: &mut Vec<UserLog>,
+    ) {
+        let read = self.reads.get_mut(&connection);
+        let Some(read) = read.filter(|read| read.state == ReadState::InFlight(request_id)) else {
+            return;
+        };
+        read.state = match response {
+            Response::Answer { answer: Answer::Read { envelopes, next }, is_complete } => {
+                let encodings = envelopes.expand().unwrap_or_default().into_iter();
+                let envelopes = encodings.filter_map(|bytes| Envelope::parse(bytes).ok());
+                logs.extend(envelopes.filter_map(|envelope| self.inbox.open_log(&envelope)));
+                match next {
+                    Some((_, skip)) if skip > read.skip => {
+                        read.skip = skip;
+                        ReadState::NeedsPage
+                    }
+                    None if is_complete => ReadState::Complete,
+                    _ => ReadState::NeedsHolder,
+                }
+            }
+            Response::Overloaded if read.is_relay_overloaded() => ReadState::NeedsPage,
+            // The holder is asked once more, after the others.
+            Response::Overloaded if read.overloaded_holder.is_none() => {
+                read.overloaded_holder = read.holders.pop();
+                ReadState::NeedsHolder
+            }
+            Response::Answer { .. } | Response::Overloaded | Response::Refused => {
+                ReadState::NeedsHolder
+            }
+        };
+    }
+
+    /// Returns whether a refusal of the query in flight would be due to the relay of `connection`.
+    pub fn is_relay_overloaded(&self, connection: ConnectionId) -> bool {
+        self.reads.get(&connection).is_some_and(Read::is_relay_overloaded)
+    }
+
+    pub fn count_ended_reads(&self) -> usize {
+        self.reads.values().filter(|read| read.has_ended()).count()
+    }
+
+    /// Returns the outcome once there is one. A network with a single relay has only one path.
+    pub fn get_outcome(&self, links: &Links, now: Time) -> Option<LookupOutcome> {
+        let has_single_relay = links.directory().relays.len() == 1;
+        let paths = self.reads.values().filter_map(|read| match read.state {
+            ReadState::Complete => Some([read.relay, *read.holders.last()?]),
+            _ => None,
+        });
+        let is_confirmed = |path: [RelayId; 2]| {
+            has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
+        };
+        if paths.clone().any(is_confirmed) && !self.has_unreachable_holder(links) {
+            return Some(LookupOutcome::Complete);
+        }
+        let has_ended = self.count_ended_reads() == self.reads.len().max(2)
+            || self.deadline.is_some_and(|deadline| now >= deadline);
+        has_ended.then_some(LookupOutcome::Partial)
+    }
+
+    /// A complete holder vouches only for the relays that it reaches. Any two others can save an event.
+    fn has_unreachable_holder(&self, links: &Links) -> bool {
+        let homes = links.list_homes(self.inbox.topic());
+        self.reads.keys().filter_map(|connection| links.get(*connection)).any(|link| {
+            link.unreachable_relays.len() >= SAVED_RECEIPT_COUNT
+                || link.unreachable_relays.iter().any(|relay| homes.contains(relay))
+        })
+    }
+
+    /// Prefers homes to stand-ins, and then a holder that is on no other path.
+    fn select_holder(&self, connection: ConnectionId, links: &Links) -> Option<RelayId> {
+        let (read, link) = (self.reads.get(&connection)?, links.get(connection)?);
+        let is_shared = |holder: &RelayId| {
+            let mut others = self.reads.values().filter(|other| other.relay != read.relay);
+            others.any(|other| other.relay == *holder || other.holders.last() == Some(holder))
+        };
+        let holders = links.rank_holders(self.inbox.topic()).into_iter().enumerate();
+        let best = holders
+            .filter(|(_, holder)| !link.unreachable_relays.contains(holder))
+            .take(HOME_COUNT)
+            .filter(|(_, holder)| !read.holders.contains(holder))
+            .min_by_key(|(rank, id)| {
+                (
+                    Some(*id) == read.overloaded_holder,
+                    *rank >= HOME_COUNT,
+                    is_shared(id),
+                    *id != read.relay,
+                )
+            });
+        best.map(|(_, holder)| holder)
+    }
+}
+
+impl Read {
+    /// One faulty holder can cause neither the relay's own refusal nor that of a second holder.
+    fn is_relay_overloaded(&self) -> bool {
+        self.holders.last().is_some_and(|holder| {
+            *holder == self.relay || self.overloaded_holder.is_some_and(|first| first != *holder)
+        })
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.state, ReadState::Complete | ReadState::Exhausted)
+    }
+}

@@ -1,0 +1,206 @@
+//! Looks up users' revocations for calls that wait, and for the replica's unchecked grants.
+//!
+//! A lookup subscribes to nothing and stores no event, because anyone with a contact can fill the inbox.
+
+mod connections;
+mod lookup;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_group::{RevocationInbox, UserId, UserLog};
+use hoska_wire::RelayId;
+use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
+use rand::rngs::StdRng;
+
+use self::connections::DirectConnections;
+use self::lookup::{Lookup, Response};
+use crate::backoff::{Backoff, draw_retry_delay};
+use crate::links::Links;
+use crate::store::{LookupOutcome, LookupOutcomes, Replica};
+use crate::{ConnectionId, Time};
+use hoska_base::Error;
+
+/// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
+const MAX_FAST_QUERIES: usize = 256;
+const MAX_SLOW_QUERIES: usize = 64;
+/// How long other paths may take after the first has ended, on top of the edge's timeout.
+const SECOND_PATH_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
+
+pub(super) struct Lookups {
+    running: BTreeMap<UserId, Lookup>,
+    routes: BTreeMap<ConnectionId, Route>,
+    direct_connections: DirectConnections,
+    /// Logs that are not committed yet.
+    logs: Vec<UserLog>,
+    /// The users whose outcomes the replica waits for.
+    unchecked_users: BTreeSet<UserId>,
+    /// When to ask the replica for those again.
+    listing_time: Option<Time>,
+    retry_count: u32,
+    rng: StdRng,
+}
+
+#[derive(Default)]
+struct Route {
+    in_flight: BTreeMap<RequestId, UserId>,
+    paused_until: Option<Time>,
+}
+
+impl Lookups {
+    pub fn new(rng: StdRng) -> Self {
+        Self {
+            running: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            direct_connections: DirectConnections::default(),
+            logs: Vec::new(),
+            unchecked_users: BTreeSet::new(),
+            listing_time: Some(Time::ZERO),
+            retry_count: 0,
+            rng,
+        }
+    }
+
+    /// Replaces a running lookup, whose answers may be older than a revocation.
+    pub fn start_lookup(&mut self, inbox: RevocationInbox) {
+        self.running.insert(inbox.user_id(), Lookup::new(inbox));
+    }
+
+    /// Stops the lookups that neither the replica nor `is_awaited` needs.
+    pub fn retain_lookups(&mut self, is_awaited: impl Fn(&UserId) -> bool) {
+        self.running.retain(|user, _| self.unchecked_users.contains(user) || is_awaited(user));
+    }
+
+    pub fn notice_unchecked_grants(&mut self) {
+        (self.listing_time, self.retry_count) = (Some(Time::ZERO), 0);
+    }
+
+    /// Consumes `frame` if it responds to a lookup, and otherwise returns it.
+    pub fn filter_frame(
+        &mut self,
+        connection: ConnectionId,
+        frame: RelayFrame,
+        now: Time,
+    ) -> Option<RelayFrame> {
+        let (
+            &(RelayFrame::Answer { request_id, .. } | RelayFrame::Refused { request_id, .. }),
+            Some(route),
+        ) = (&frame, self.routes.get_mut(&connection))
+        else {
+            return Some(frame);
+        };
+        let Some(user) = route.in_flight.remove(&request_id) else { return Some(frame) };
+        let response = match frame {
+            RelayFrame::Answer { answer, is_complete, .. } => {
+                Response::Answer { answer, is_complete }
+            }
+            RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. } => {
+                let lookup = self.running.get(&user);
+                if lookup.is_some_and(|lookup| lookup.is_relay_overloaded(connection)) {
+                    let delay = draw_retry_delay(retry_after_ms, &mut self.rng);
+                    route.paused_until = Some(now + delay);
+                }
+                Response::Overloaded
+            }
+            _ => Response::Refused,
+        };
+        let lookup = self.running.get_mut(&user)?;
+        lookup.handle_response((connection, request_id), response, &mut self.logs);
+        None
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        let deadlines = self.running.values().map(|lookup| lookup.deadline);
+        let pauses = self.routes.values().map(|route| route.paused_until);
+        deadlines.chain(pauses).chain([self.listing_time]).flatten().min()
+    }
+
+    /// Commits the logs that have arrived, sends queries, and returns the lookups that have ended.
+    pub fn advance(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &mut Links,
+        now: Time,
+    ) -> Result<LookupOutcomes, Error> {
+        if !self.logs.is_empty() {
+            replica.record_revocations(&self.logs)?;
+            self.logs = Vec::new();
+        }
+        if self.listing_time.is_some_and(|time| now >= time) {
+            for inbox in replica.list_unchecked_users()? {
+                self.unchecked_users.insert(inbox.user_id());
+                self.running.entry(inbox.user_id()).or_insert_with(|| Lookup::new(inbox));
+            }
+            self.listing_time = None;
+        }
+        self.routes.retain(|connection, route| {
+            route.paused_until.take_if(|time| now >= *time);
+            let is_idle = route.in_flight.is_empty() && route.paused_until.is_none();
+            links.get(*connection).is_some() && !is_idle
+        });
+        if self.running.is_empty() || links.edge().is_none() {
+            self.direct_connections = DirectConnections::default();
+        } else {
+            let connections =
+                self.direct_connections.select_connections(links, replica.get_inbox(), now);
+            self.send_queries(&connections, links, now);
+        }
+        self.finish_lookups(replica, links, now)
+    }
+
+    fn send_queries(
+        &mut self,
+        connections: &BTreeMap<RelayId, ConnectionId>,
+        links: &mut Links,
+        now: Time,
+    ) {
+        self.running.values_mut().for_each(|lookup| lookup.update_reads(connections));
+        for &connection in connections.values() {
+            let Some(link) = links.get(connection).filter(|link| link.is_responsive(now)) else {
+                continue;
+            };
+            let max_count = if link.is_fast() { MAX_FAST_QUERIES } else { MAX_SLOW_QUERIES };
+            let deadline = now + SECOND_PATH_TIMEOUT + link.get_timeout();
+            let route = self.routes.entry(connection).or_default();
+            for (&user, lookup) in &mut self.running {
+                if route.paused_until.is_none() && route.in_flight.len() < max_count {
+                    let request_id = lookup.send_query(connection, links);
+                    route.in_flight.extend(request_id.map(|request_id| (request_id, user)));
+                }
+                if lookup.count_ended_reads() > 0 {
+                    lookup.deadline.get_or_insert(deadline);
+                }
+            }
+        }
+    }
+
+    fn finish_lookups(
+        &mut self,
+        replica: &mut impl Replica,
+        links: &Links,
+        now: Time,
+    ) -> Result<LookupOutcomes, Error> {
+        let outcomes: LookupOutcomes = (self.running.iter())
+            .filter_map(|(user, lookup)| Some((*user, lookup.get_outcome(links, now)?)))
+            .collect();
+        let mut reported = outcomes.clone();
+        reported.retain(|user, _| self.unchecked_users.contains(user));
+        if !reported.is_empty() {
+            replica.finish_lookups(&reported)?;
+        }
+        if self.listing_time.is_none()
+            && reported.values().any(|outcome| *outcome == LookupOutcome::Partial)
+        {
+            self.listing_time =
+                Some(now + RETRY_BACKOFF.draw_delay(self.retry_count, &mut self.rng));
+            self.retry_count += 1;
+        }
+        for user in outcomes.keys() {
+            self.running.remove(user);
+            self.unchecked_users.remove(user);
+        }
+        Ok(outcomes)
+    }
+}

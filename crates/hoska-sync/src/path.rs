@@ -1,0 +1,154 @@
+//! The paths that requests can take: each connection, combined with each holder that it reaches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hoska_wire::placement::{
+    HOME_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition, rank_relays,
+};
+use hoska_wire::{Directory, RelayId, Topic};
+
+use crate::{ConnectionId, Time};
+
+/// A connection and the holder that its relay asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Path {
+    pub connection: ConnectionId,
+    /// The relay at the other end of `connection`.
+    pub relay: RelayId,
+    pub holder: RelayId,
+}
+
+impl Path {
+    /// Returns the path on which `relay` answers itself, or chooses the holders.
+    pub fn to_relay(connection: ConnectionId, relay: RelayId) -> Self {
+        Self { connection, relay, holder: relay }
+    }
+
+    pub fn contains(self, relay: RelayId) -> bool {
+        self.relay == relay || self.holder == relay
+    }
+
+    /// Returns how many of this path's two roles are taken by relays of `other`.
+    pub fn count_shared(self, other: Self) -> usize {
+        usize::from(other.contains(self.relay)) + usize::from(other.contains(self.holder))
+    }
+
+    /// Returns whether no relay is on both paths, so that one faulty relay affects at most one.
+    pub fn is_disjoint(self, other: Self) -> bool {
+        self.count_shared(other) == 0
+    }
+}
+
+/// The state of an established connection, as far as it decides where requests go.
+#[derive(Clone, PartialEq)]
+pub(super) struct Route {
+    pub connection: ConnectionId,
+    pub relay: RelayId,
+    pub unreachable_relays: Vec<RelayId>,
+    pub is_responsive: bool,
+    /// Whether a query would wait long behind publishes, or its answer behind overdue fragments.
+    pub is_backed_up: bool,
+    /// When a fragment of a long envelope was last transferred.
+    pub fragment_time: Time,
+    pub round_trip: Duration,
+    /// In bytes per second.
+    pub receive_rate: f64,
+}
+
+impl Route {
+    /// Returns the path to `holder`, unless the relay reports it as unreachable.
+    pub fn find_path(&self, holder: RelayId) -> Option<Path> {
+        let path = Path { connection: self.connection, relay: self.relay, holder };
+        (self.is_responsive && !self.unreachable_relays.contains(&holder)).then_some(path)
+    }
+}
+
+/// In the order of preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum HolderRole {
+    Home,
+    /// The relay stores new events here, because it reaches too few homes.
+    ActiveStandIn,
+    /// It may have events from an earlier outage, which full homes cannot copy.
+    IdleStandIn,
+}
+
+/// The paths of one topic, best first if nothing has been measured.
+pub(super) type TopicPaths = Arc<[(Path, HolderRole)]>;
+
+pub(super) struct Topology {
+    directory: Directory,
+    /// The edge is first.
+    routes: Vec<Route>,
+    /// Ranking hashes every relay of the directory.
+    cache: BTreeMap<Partition, TopicPaths>,
+    /// Spreads the devices over the homes.
+    salt: u8,
+}
+
+impl Topology {
+    pub fn new(directory: Directory, salt: u8) -> Self {
+        Self { directory, routes: Vec::new(), cache: BTreeMap::new(), salt }
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn routes(&self) -> &[Route] {
+        &self.routes
+    }
+
+    pub fn find_route(&self, connection: ConnectionId) -> Option<&Route> {
+        self.routes.iter().find(|route| route.connection == connection)
+    }
+
+    pub fn set_directory(&mut self, directory: Directory) {
+        self.directory = directory;
+        self.cache.clear();
+    }
+
+    /// Returns whether the paths have changed.
+    pub fn set_routes(&mut self, routes: &[Route]) -> bool {
+        fn get_reach(route: &Route) -> (ConnectionId, bool, &[RelayId]) {
+            (route.connection, route.is_responsive, &route.unreachable_relays)
+        }
+        let has_changed = routes.iter().map(get_reach).ne(self.routes.iter().map(get_reach));
+        if has_changed {
+            self.cache.clear();
+        }
+        routes.clone_into(&mut self.routes);
+        has_changed
+    }
+
+    /// Lists the paths to the reachable homes, and to the first stand-ins, of each responsive route.
+    pub fn list_paths(&mut self, topic: Topic) -> TopicPaths {
+        let partition = get_partition(&topic);
+        let build_paths = || {
+            let holders = rank_relays(&self.directory, partition);
+            let (homes, stand_ins) = holders.split_at(HOME_COUNT.min(holders.len()));
+            let mut paths = Vec::new();
+            for (route_index, route) in self.routes.iter().enumerate() {
+                let homes = homes.iter().filter_map(|home| route.find_path(*home));
+                let stand_ins = stand_ins.iter().filter_map(|id| route.find_path(*id));
+                let get_role = |index| match index + homes.clone().count() {
+                    ..SAVED_RECEIPT_COUNT => HolderRole::ActiveStandIn,
+                    _ => HolderRole::IdleStandIn,
+                };
+                let stand_ins = stand_ins.zip((0..SAVED_RECEIPT_COUNT).map(get_role));
+                let all = homes.clone().map(|path| (path, HolderRole::Home)).chain(stand_ins);
+                paths.extend(all.map(|(path, role)| (route_index, path, role)));
+            }
+            // A local holder saves a hop. Another route's relay is left to that route.
+            paths.sort_by_key(|&(route_index, Path { relay, holder, .. }, role)| {
+                let is_connected = self.routes.iter().any(|route| route.relay == holder);
+                let spread = holder.0[usize::from(self.salt) % holder.0.len()] ^ self.salt;
+                (role, route_index, holder != relay, is_connected, spread)
+            });
+            paths.into_iter().map(|(_, path, role)| (path, role)).collect()
+        };
+        self.cache.entry(partition).or_insert_with(build_paths).clone()
+    }
+}

@@ -1,0 +1,301 @@
+//! Decides on which paths one class of one topic is compared next.
+//!
+//! Every connection needs one round after its subscription, and two disjoint paths with complete
+//! holders must agree with the device. Where that is impossible, every path gets a round.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hoska_wire::Epoch;
+use rand::rngs::StdRng;
+
+use super::topic::Round;
+use crate::backoff::Backoff;
+use crate::path::{HolderRole, Path};
+use crate::store::SyncTime;
+use crate::{ConnectionId, Time};
+
+const FAILURE_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(100), max: Duration::from_secs(4) };
+/// A holder may lack an event only because it is in flight, and every member sees the same gap.
+/// After this delay, most find that it has been filled.
+const UPLOAD_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(3), max: Duration::from_secs(300) };
+
+/// How the latest round on a path has ended.
+#[derive(Clone, Copy)]
+enum Outcome {
+    Finished { is_complete: bool, has_surplus: bool, start_time: SyncTime, time: Time },
+    Failed { count: u32, start_time: SyncTime, retry_time: Time },
+}
+
+/// The rounds that are requested on a particular path.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RoundRequest {
+    pub is_due: bool,
+    /// When a round uploads what the holder still lacks.
+    pub upload_time: Option<Time>,
+    /// The lowest epoch of messages that a member has asked to have uploaded to a fallback holder.
+    pub requested_epoch: Option<Epoch>,
+}
+
+impl RoundRequest {
+    pub fn upload_at(time: Time) -> Self {
+        Self { upload_time: Some(time), ..Self::default() }
+    }
+
+    fn get_time(&self) -> Option<Time> {
+        if self.is_due { Some(Time::ZERO) } else { self.upload_time }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Whether the class needs rounds other than the requested ones.
+    pub is_automatic: bool,
+    /// Whether the store has refused events of the class, and would refuse them again.
+    pub lacks_space: bool,
+    pub requests: BTreeMap<Path, RoundRequest>,
+    outcomes: BTreeMap<Path, Outcome>,
+    /// The repeated uploads of each path. A shared count would back off once for every path.
+    pub upload_counts: BTreeMap<Path, u32>,
+}
+
+impl Plan {
+    /// Forgets the rounds through the selected connections, which may have skipped events since.
+    pub fn invalidate(&mut self, is_selected: impl Fn(ConnectionId) -> bool) {
+        self.outcomes.retain(|path, _| !is_selected(path.connection));
+    }
+
+    /// Repeats the finished rounds and those on `running_paths`, whose holders may lack an import.
+    pub fn record_import(&mut self, running_paths: impl Iterator<Item = Path>) {
+        self.is_automatic = true;
+        self.upload_counts.clear();
+        let mut paths = Vec::from_iter(running_paths);
+        for (path, outcome) in &mut self.outcomes {
+            if let Outcome::Finished { has_surplus, .. } = outcome {
+                *has_surplus = true;
+                paths.push(*path);
+            }
+        }
+        let request = RoundRequest { is_due: true, ..RoundRequest::default() };
+        paths.into_iter().for_each(|path| self.request_round(path, request));
+    }
+
+    /// Forgets the rounds through `connection` whose holders were complete, and may no longer be.
+    pub fn forget_complete(&mut self, connection: ConnectionId) {
+        self.outcomes.retain(|path, outcome| {
+            path.connection != connection
+                || !matches!(outcome, Outcome::Finished { is_complete: true, .. })
+        });
+    }
+
+    /// Forgets the rounds that started before `min_time`, and returns whether there were any.
+    pub fn discard_outcomes(&mut self, min_time: SyncTime) -> bool {
+        let is_old = |_: &Path, outcome: &mut Outcome| {
+            let (Outcome::Finished { start_time, .. } | Outcome::Failed { start_time, .. }) =
+                *outcome;
+            start_time < min_time
+        };
+        self.outcomes.extract_if(.., is_old).count() > 0
+    }
+
+    pub fn request_round(&mut self, path: Path, new: RoundRequest) {
+        if new.get_time().is_some() {
+            let request = self.requests.entry(path).or_default();
+            request.is_due |= new.is_due;
+            request.upload_time = request.upload_time.into_iter().chain(new.upload_time).min();
+            request.requested_epoch =
+                request.requested_epoch.into_iter().chain(new.requested_epoch).min();
+        }
+    }
+
+    /// Requests the round that uploads. The delay grows while events remain that no relay accepts.
+    pub fn request_upload(&mut self, path: Path, is_repeated: bool, rng: &mut StdRng, now: Time) {
+        let count = self.upload_counts.entry(path).or_default();
+        *count = if is_repeated { count.saturating_add(1) } else { 0 };
+        let time = now + UPLOAD_BACKOFF.draw_delay(*count, rng);
+        self.request_round(path, RoundRequest::upload_at(time));
+    }
+
+    /// Ends the backoff of the requested uploads, because relays accept events again.
+    pub fn expedite_uploads(&mut self, now: Time) {
+        self.upload_counts.clear();
+        for time in self.requests.values_mut().flat_map(|request| &mut request.upload_time) {
+            *time = (now + UPLOAD_BACKOFF.initial).min(*time);
+        }
+    }
+
+    /// Lists the needed rounds among `paths`, each with its earliest time, best first. The rounds on
+    /// `pending_paths` are expected to reach complete holders. Without a confirmation, one path is
+    /// compared again at `repetition_time`. With `is_exhaustive`, every path needs an outcome.
+    pub fn list_rounds(
+        &self,
+        paths: &[(Path, HolderRole)],
+        pending_paths: &[Path],
+        relay_count: usize,
+        repetition_time: Time,
+        is_exhaustive: bool,
+    ) -> Vec<(Path, Time)> {
+        let expected_paths = self.iter_complete().chain(pending_paths.iter().copied());
+        let is_new = |path| !matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
+        let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
+        let is_confirmed = has_confirmation(expected_paths.clone(), relay_count);
+        let has_two_routes = paths.iter().any(|(path, _)| path.connection != paths[0].0.connection);
+        let has_confirming_path = (paths.iter())
+            .any(|&(path, role)| role == HolderRole::Home && would_confirm(path) && is_new(path));
+        let get_automatic_time = |path: Path| {
+            let is_on_connection = |other: Path| other.connection == path.connection;
+            if (is_new(path) && !expected_paths.clone().any(is_on_connection))
+                || (is_exhaustive && !self.has_outcome(path))
+            {
+                Some(Time::ZERO)
+            } else if is_confirmed || pending_paths.iter().copied().any(is_on_connection) {
+                None
+            } else if is_new(path)
+                && has_two_routes
+                && (would_confirm(path) || !has_confirming_path)
+            {
+                Some(Time::ZERO)
+            } else {
+                Some(repetition_time)
+            }
+        };
+        let mut rounds = Vec::new();
+        for &(path, role) in paths {
+            let request = self.requests.get(&path).copied().unwrap_or_default();
+            let automatic_time = get_automatic_time(path).filter(|_| self.is_automatic);
+            let Some(time) = request.get_time().into_iter().chain(automatic_time).min() else {
+                continue;
+            };
+            let (retry_time, last_time) = match self.outcomes.get(&path) {
+                Some(Outcome::Failed { retry_time, .. }) => (*retry_time, Time::ZERO),
+                Some(Outcome::Finished { time, .. }) => (Time::ZERO, *time),
+                None => (Time::ZERO, Time::ZERO),
+            };
+            let used_paths = self.outcomes.keys().chain(pending_paths);
+            let shared_count: usize = used_paths.map(|other| path.count_shared(*other)).sum();
+            let rank =
+                (!request.is_due, last_time, role, retry_time, !would_confirm(path), shared_count);
+            rounds.push((rank, path, time.max(retry_time)));
+        }
+        rounds.sort_by_key(|(rank, ..)| *rank);
+        rounds.into_iter().map(|(_, path, time)| (path, time)).collect()
+    }
+
+    /// Returns the request that a round on `path` serves. An upload that is not due yet stays.
+    pub fn take_request(&mut self, path: Path, now: Time) -> RoundRequest {
+        let request = self.requests.remove(&path).unwrap_or_default();
+        if request.upload_time.is_none_or(|time| time <= now) {
+            return request;
+        }
+        self.request_round(path, RoundRequest { is_due: false, ..request });
+        RoundRequest { is_due: request.is_due, ..RoundRequest::default() }
+    }
+
+    pub fn record_success(&mut self, round: &Round, now: Time) {
+        let &Round { path, is_holder_complete: is_complete, has_surplus, start_time, .. } = round;
+        // What has made one home incomplete, such as a cut link, usually affects the others too.
+        if !is_complete && self.iter_complete().any(|other| other == path) {
+            self.forget_complete(path.connection);
+        }
+        self.outcomes
+            .insert(path, Outcome::Finished { is_complete, has_surplus, start_time, time: now });
+    }
+
+    pub fn record_failure(
+        &mut self,
+        path: Path,
+        start_time: SyncTime,
+        rng: &mut StdRng,
+        now: Time,
+    ) {
+        let count = match self.outcomes.get(&path) {
+            Some(Outcome::Failed { count, .. }) => count.saturating_add(1),
+            _ => 0,
+        };
+        let retry_time = now + FAILURE_BACKOFF.draw_delay(count, rng);
+        self.outcomes.insert(path, Outcome::Failed { count, start_time, retry_time });
+    }
+
+    /// Returns whether `path` leads through another relay to a holder that has finished a direct round.
+    pub fn is_redundant(&self, path: Path) -> bool {
+        let mut finished_paths = self.iter_start_times().map(|(other, _)| other);
+        path.relay != path.holder
+            && finished_paths.any(|other| other.relay == path.holder && other.holder == path.holder)
+    }
+
+    pub fn has_outcome(&self, path: Path) -> bool {
+        self.outcomes.contains_key(&path)
+    }
+
+    /// Returns whether `path` has failed or has led to a holder that may lack events.
+    pub fn is_deficient(&self, path: Path) -> bool {
+        self.has_outcome(path) && self.iter_complete().all(|other| other != path)
+    }
+
+    pub fn needs_round(&self, connection: ConnectionId) -> bool {
+        self.requests.iter().any(|(path, request)| path.connection == connection && request.is_due)
+            || (self.is_automatic && self.outcomes.keys().all(|path| path.connection != connection))
+    }
+
+    pub fn has_complete_path(&self, connection: ConnectionId) -> bool {
+        self.iter_complete().any(|path| path.connection == connection)
+    }
+
+    /// Returns whether rounds have finished through two connections.
+    pub fn is_cross_checked(&self) -> bool {
+        let mut connections = self.iter_finished(|_, _| true).map(|path| path.connection);
+        connections.next().is_some_and(|first| connections.any(|other| other != first))
+    }
+
+    /// Returns the latest time since which rounds have confirmed the class.
+    pub fn find_confirmation_time(&self, relay_count: usize) -> Option<SyncTime> {
+        let complete_paths = Vec::from_iter(self.iter_complete());
+        let rounds = self.iter_start_times().filter(|(path, _)| complete_paths.contains(path));
+        let is_confirmed_since = |min_time: &SyncTime| {
+            let later_rounds = rounds.clone().filter(|(_, time)| time >= min_time);
+            has_confirmation(later_rounds.map(|(path, _)| path), relay_count)
+        };
+        rounds.clone().map(|(_, time)| time).filter(is_confirmed_since).max()
+    }
+
+    /// Iterates over the successful rounds.
+    pub fn iter_start_times(&self) -> impl Iterator<Item = (Path, SyncTime)> + Clone {
+        self.outcomes.iter().filter_map(|(path, outcome)| match *outcome {
+            Outcome::Finished { start_time, .. } => Some((*path, start_time)),
+            Outcome::Failed { .. } => None,
+        })
+    }
+
+    /// Returns whether two disjoint paths have found all of the device's events at their holders.
+    pub fn is_uploaded(&self) -> bool {
+        has_disjoint_pair(self.iter_finished(|_, has_surplus| !has_surplus))
+    }
+
+    fn iter_complete(&self) -> impl Iterator<Item = Path> + Clone {
+        self.iter_finished(|is_complete, _| is_complete)
+    }
+
+    /// `is_selected` takes `is_complete` and `has_surplus`.
+    fn iter_finished(
+        &self,
+        is_selected: fn(bool, bool) -> bool,
+    ) -> impl Iterator<Item = Path> + Clone {
+        self.outcomes.iter().filter_map(move |(path, outcome)| match *outcome {
+            Outcome::Finished { is_complete, has_surplus, .. } => {
+                is_selected(is_complete, has_surplus).then_some(*path)
+            }
+            Outcome::Failed { .. } => None,
+        })
+    }
+}
+
+/// A network with one relay has only one path.
+fn has_confirmation(mut paths: impl Iterator<Item = Path> + Clone, relay_count: usize) -> bool {
+    if relay_count == 1 { paths.next().is_some() } else { has_disjoint_pair(paths) }
+}
+
+fn has_disjoint_pair(paths: impl Iterator<Item = Path> + Clone) -> bool {
+    paths.clone().any(|path| paths.clone().any(|other| other.is_disjoint(path)))
+}

@@ -1,0 +1,260 @@
+//! The rounds of one topic. A round brings one class into agreement with one path's holder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut, RangeInclusive};
+use std::time::Duration;
+
+use hoska_wire::query::Range;
+use hoska_wire::reconcile::{select_digests, sum_digests};
+use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId};
+use rand::rngs::StdRng;
+
+use super::plan::{Plan, RoundRequest};
+use super::task::TaskId;
+use crate::backoff::Backoff;
+use crate::path::{HolderRole, Path};
+use crate::store::{Replica, SyncTime, TopicInterest, TopicMode};
+use crate::{ConnectionId, Time};
+use hoska_base::Error;
+
+pub(super) const INITIAL_EVENT_LENGTH: usize = 400;
+/// Separates further rounds while a confirmation is impossible, such as without a standby.
+const REPETITION_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(6), max: Duration::from_secs(30) };
+
+pub(super) struct Round {
+    /// The path that compares. Any path may download what that finds.
+    pub path: Path,
+    pub role: HolderRole,
+    /// Its holder answers from a later state.
+    pub start_time: SyncTime,
+    /// The request that it serves, which is restored unless it succeeds.
+    pub request: RoundRequest,
+    pub may_upload: bool,
+    /// The value is true for a download.
+    pub open_tasks: BTreeMap<TaskId, bool>,
+    /// Another round has downloaded events since the tasks below this ID were created.
+    pub first_current_id: TaskId,
+    /// Other paths that have failed to supply a page.
+    pub excluded_paths: Vec<Path>,
+    /// The key events whose wraps it is fetching.
+    pub requested_keys: BTreeSet<EventId>,
+    /// The pages of reads that have brought nothing new.
+    pub known_page_count: u32,
+    pub empty_page_count: u32,
+    /// False once the device may lack events of the holder although all tasks have succeeded.
+    pub is_exact: bool,
+    /// The holder's events of the downloaded epochs, if the device had a prefix of them.
+    pub holder_fingerprint: Option<Fingerprint>,
+    /// Whether the connection has asked for a new round since this one started.
+    pub is_outdated: bool,
+    pub is_holder_complete: bool,
+    /// When an answer last led to a further task.
+    pub difference_time: Option<Time>,
+    /// Whether its path has left a query unanswered. It continues, but nothing relies on it.
+    pub is_stalled: bool,
+    /// Whether the holder lacks events that the device has.
+    pub has_surplus: bool,
+    /// The holder has deleted the lower epochs on purpose, or no member has asked for them.
+    pub first_uploaded_epoch: Epoch,
+    /// The events that it has reported for upload.
+    pub uploaded_count: u64,
+}
+
+impl Round {
+    pub fn new(
+        path: Path,
+        role: HolderRole,
+        request: RoundRequest,
+        may_upload: bool,
+        start_time: SyncTime,
+    ) -> Self {
+        Self {
+            path,
+            role,
+            start_time,
+            request,
+            may_upload,
+            open_tasks: BTreeMap::new(),
+            first_current_id: 0,
+            excluded_paths: Vec::new(),
+            requested_keys: BTreeSet::new(),
+            known_page_count: 0,
+            empty_page_count: 0,
+            is_exact: true,
+            holder_fingerprint: None,
+            is_outdated: false,
+            is_holder_complete: true,
+            difference_time: None,
+            is_stalled: false,
+            has_surplus: false,
+            first_uploaded_epoch: 0,
+            uploaded_count: 0,
+        }
+    }
+
+    pub fn has_differences(&self) -> bool {
+        self.difference_time.is_some()
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        self.open_tasks.values().any(|is_download| *is_download)
+    }
+
+    /// Returns whether the holder should get the events that it lacks. An incomplete home copies
+    /// them from a complete one if it can. A fallback holder starts empty, and gets history on request.
+    pub fn accepts_uploads(&self, plan: &Plan, has_imports: bool) -> bool {
+        match self.role {
+            HolderRole::Home => {
+                has_imports
+                    || self.is_holder_complete
+                    || !plan.has_complete_path(self.path.connection)
+            }
+            HolderRole::ActiveStandIn => has_imports || self.request.requested_epoch.is_some(),
+            HolderRole::IdleStandIn => false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ClassState {
+    pub plan: Plan,
+    /// At most one of them downloads at a time, so two paths never supply the same backlog.
+    pub rounds: BTreeMap<Path, Round>,
+    /// The key events that the last round on each path has left unopened, although it had its holder's copy.
+    pub fetched_keys: BTreeMap<Path, BTreeSet<EventId>>,
+    /// Recent subsets of the device's events that holders have listed, newest first.
+    pub known_subsets: Vec<Fingerprint>,
+    /// Whether the last round has downloaded a backlog and must be repeated.
+    pub was_inexact: bool,
+}
+
+impl ClassState {
+    /// Ends the selected rounds. Their pages are still accepted.
+    pub fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
+        let aborted = self.rounds.extract_if(.., |_, round| is_selected(round));
+        aborted.for_each(|(path, round)| self.plan.request_round(path, round.request));
+    }
+}
+
+pub(super) struct TopicState {
+    pub interest: TopicInterest,
+    /// Indexed by class.
+    pub classes: [ClassState; Class::ALL.len()],
+    /// A moving average. The window would be underused if reservations exceeded the answers.
+    /// Control events, which can be much longer, are first.
+    pub event_lengths: [usize; 2],
+    /// The expired epochs below this one have been listed.
+    pub listed_horizon: Epoch,
+    /// When the classes without a confirmation are compared again.
+    pub repetition_time: Time,
+    repetition_count: u32,
+    /// While the topic has imports, the uploaded events with two receipts. A full holder never gets them.
+    /// Each is an event of the store, whose size bounds this set.
+    pub saved_ids: BTreeSet<ShortId>,
+}
+
+impl Index<Class> for TopicState {
+    type Output = ClassState;
+
+    fn index(&self, class: Class) -> &ClassState {
+        &self.classes[class as usize]
+    }
+}
+
+impl IndexMut<Class> for TopicState {
+    fn index_mut(&mut self, class: Class) -> &mut ClassState {
+        &mut self.classes[class as usize]
+    }
+}
+
+impl TopicState {
+    pub fn new(interest: TopicInterest) -> Self {
+        Self {
+            interest,
+            classes: Default::default(),
+            event_lengths: [INITIAL_EVENT_LENGTH; 2],
+            listed_horizon: 0,
+            repetition_time: Time::ZERO,
+            repetition_count: 0,
+            saved_ids: BTreeSet::new(),
+        }
+    }
+
+    pub fn schedule_repetition(&mut self, rng: &mut StdRng, now: Time) {
+        self.repetition_time = now + REPETITION_BACKOFF.draw_delay(self.repetition_count, rng);
+        self.repetition_count = self.repetition_count.saturating_add(1);
+    }
+
+    /// Forgets the closed connections. Their replacements normally precede the next repetition.
+    pub fn retain_connections(
+        &mut self,
+        is_open: impl Fn(ConnectionId) -> bool,
+        rng: &mut StdRng,
+        now: Time,
+    ) {
+        for ClassState { plan, rounds, fetched_keys, .. } in &mut self.classes {
+            // What an interrupted round has found is probably at the other holders too.
+            let interrupted = rounds.extract_if(.., |path, _| !is_open(path.connection));
+            let has_differences =
+                interrupted.filter(|(_, round)| round.has_differences()).count() > 0;
+            plan.invalidate(|connection| has_differences || !is_open(connection));
+            plan.requests.retain(|path, _| is_open(path.connection));
+            plan.upload_counts.retain(|path, _| is_open(path.connection));
+            fetched_keys.retain(|path, _| is_open(path.connection));
+        }
+        let scheduled_time =
+            if self.repetition_time > now { self.repetition_time } else { Time::MAX };
+        // The backoff starts with the first round of the next connection.
+        (self.listed_horizon, self.repetition_count) = (0, 0);
+        // Connections that keep closing must not postpone it forever.
+        self.repetition_time = scheduled_time.min(now + REPETITION_BACKOFF.draw_delay(0, rng));
+    }
+
+    /// Returns the epochs that the device downloads.
+    pub fn get_download_range(&self, class: Class) -> Option<Range> {
+        let epochs = match class {
+            Class::Control => &self.interest.control_epochs,
+            _ => self.interest.message_epochs.as_ref()?,
+        };
+        let is_downloaded = class != Class::Bulk && self.interest.mode != TopicMode::Carried;
+        (is_downloaded && !epochs.is_empty()).then(|| to_range(class, epochs))
+    }
+
+    /// Lists the ranges of a round's first comparison, with the device's fingerprints.
+    pub fn list_comparisons(
+        &self,
+        replica: &mut impl Replica,
+        class: Class,
+    ) -> Result<Vec<(Range, Fingerprint)>, Error> {
+        let (downloaded, uploaded) =
+            (self.get_download_range(class), self.list_upload_ranges(class));
+        if downloaded.is_none() && uploaded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let digests = replica.list_digests(self.interest.topic, class)?;
+        let compare =
+            |range| (range, sum_digests(select_digests(&digests, range)).to_fingerprint());
+        let uploads = uploaded.into_iter().map(compare).filter(|(_, ours)| ours.count > 0);
+        Ok(downloaded.map(compare).into_iter().chain(uploads).collect())
+    }
+
+    /// Lists the other epochs, which are compared only if the device has events in them.
+    fn list_upload_ranges(&self, class: Class) -> Vec<Range> {
+        let epochs = match (self.interest.has_imports, self.get_download_range(class)) {
+            (true, Some(Range { first, last, .. })) => [
+                first.checked_sub(1).map(|last| 0..=last),
+                last.checked_add(1).map(|first| first..=Epoch::MAX),
+            ],
+            (true, None) => [Some(0..=Epoch::MAX), None],
+            (false, _) => {
+                [self.interest.message_epochs.clone().filter(|_| class == Class::Bulk), None]
+            }
+        };
+        epochs.iter().flatten().map(|epochs| to_range(class, epochs)).collect()
+    }
+}
+
+fn to_range(class: Class, epochs: &RangeInclusive<Epoch>) -> Range {
+    Range { class, first: *epochs.start(), last: *epochs.end() }
+}

@@ -1,0 +1,194 @@
+//! Cross-checks the live streams of the connections: each must name every event that any names.
+//!
+//! An event that is named and does not arrive is fetched. One that arrives and that a connection
+//! does not name may be missing at that connection's holders, so the topic is compared there.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hoska_wire::{Envelope, ShortId, Topic};
+
+use crate::store::Replica;
+use crate::{ConnectionId, Time};
+use hoska_base::Error;
+
+/// A relay delays an announcement by at most 3 s.
+const NAMING_TIMEOUT: Duration = Duration::from_millis(3500);
+/// The most events that are tracked. Beyond it, new events are not checked for their names.
+const MAX_EVENT_COUNT: usize = 8192;
+/// The most announced IDs that wait for their events. Beyond it, the topic is compared instead.
+const MAX_ANNOUNCED_COUNT: usize = 64 << 10;
+/// A longer page is part of a backlog, for which its last event stands.
+const MAX_LIVE_PAGE_LENGTH: usize = 64;
+
+/// Announced events that the device may lack.
+#[derive(Clone)]
+pub(super) struct Announcement {
+    pub connection: ConnectionId,
+    pub topic: Topic,
+    pub ids: Vec<ShortId>,
+    /// Whether the edge has had time to deliver them.
+    pub is_overdue: bool,
+}
+
+enum EventState {
+    /// With the connections that have named it.
+    Announced(Vec<ConnectionId>),
+    /// With the connections that have not.
+    Arrived(Topic, Vec<ConnectionId>),
+}
+
+#[derive(Default)]
+pub(super) struct Streams {
+    events: BTreeMap<ShortId, EventState>,
+    /// When each key of `events` is removed.
+    expiries: VecDeque<(Time, ShortId)>,
+    /// When each arrival must have been named.
+    naming_deadlines: VecDeque<(Time, ShortId)>,
+    new_announcements: Vec<Announcement>,
+    /// Those with unknown IDs, each with the time at which they are overdue.
+    open_announcements: VecDeque<(Time, Announcement)>,
+    announced_count: usize,
+}
+
+impl Streams {
+    /// Records events that `supplier` has sent. `list_streams` returns the connections that should
+    /// name an event, because no round will compare it there.
+    pub fn record_arrivals(
+        &mut self,
+        supplier: ConnectionId,
+        envelopes: &[Envelope],
+        list_streams: impl Fn(&Envelope) -> Vec<ConnectionId>,
+        now: Time,
+    ) {
+        let is_backlog = envelopes.len() > MAX_LIVE_PAGE_LENGTH;
+        for envelope in &envelopes[if is_backlog { envelopes.len() - 1 } else { 0 }..] {
+            let id = envelope.id().to_short();
+            if let Some(state) = self.record_name(supplier, id, now)
+                && let EventState::Announced(namers) = state
+            {
+                let mut unnamed = list_streams(envelope);
+                unnamed.retain(|connection| !namers.contains(connection));
+                *state = EventState::Arrived(envelope.topic(), unnamed);
+                self.naming_deadlines.push_back((now + NAMING_TIMEOUT, id));
+            }
+        }
+    }
+
+    /// Returns false if there is no room for `ids`.
+    pub fn record_announcement(
+        &mut self,
+        connection: ConnectionId,
+        topic: Topic,
+        mut ids: Vec<ShortId>,
+        now: Time,
+    ) -> bool {
+        ids.retain(|id| {
+            !matches!(self.record_name(connection, *id, now), Some(EventState::Arrived(..)))
+        });
+        let has_room = self.announced_count + ids.len() <= MAX_ANNOUNCED_COUNT;
+        if has_room && !ids.is_empty() {
+            self.announced_count += ids.len();
+            self.new_announcements.push(Announcement { connection, topic, ids, is_overdue: false });
+        }
+        has_room
+    }
+
+    /// Stops waiting for the names of the selected streams, because rounds replace them.
+    pub fn cancel_checks(&mut self, is_selected: impl Fn(Topic, ConnectionId) -> bool) {
+        for state in self.events.values_mut() {
+            if let EventState::Arrived(topic, unnamed) = state {
+                unnamed.retain(|connection| !is_selected(*topic, *connection));
+            }
+        }
+    }
+
+    pub fn has_new_announcements(&self) -> bool {
+        !self.new_announcements.is_empty()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        let naming_deadline = self.naming_deadlines.front().map(|(time, _)| *time);
+        naming_deadline
+            .into_iter()
+            .chain(self.open_announcements.front().map(|(time, _)| *time))
+            .min()
+    }
+
+    /// Returns the streams that have not named an event in time. Each is returned at most once per
+    /// [`NAMING_TIMEOUT`], because its round covers all events so far.
+    pub fn take_incomplete_streams(&mut self, now: Time) -> BTreeSet<(Topic, ConnectionId)> {
+        let mut streams = BTreeSet::new();
+        while let Some(&(time, id)) = self.naming_deadlines.front() {
+            if let Some(EventState::Arrived(topic, unnamed)) = self.events.get(&id) {
+                if now < time && !unnamed.is_empty() {
+                    break;
+                }
+                streams.extend(unnamed.iter().map(|connection| (*topic, *connection)));
+            }
+            self.naming_deadlines.pop_front();
+        }
+        while let Some((_, id)) = self.expiries.pop_front_if(|(time, _)| *time <= now) {
+            self.events.remove(&id);
+        }
+        if !streams.is_empty() {
+            self.cancel_checks(|topic, connection| streams.contains(&(topic, connection)));
+        }
+        streams
+    }
+
+    /// Returns the announced events that have not arrived within `grace_period`. Notices are also
+    /// returned at once, because they are rare and other events wait for them.
+    pub fn take_missing_events(
+        &mut self,
+        replica: &mut impl Replica,
+        grace_period: Duration,
+        now: Time,
+    ) -> Result<Vec<Announcement>, Error> {
+        let mut missing = Vec::new();
+        while let Some((_, overdue)) =
+            self.open_announcements.pop_front_if(|(time, _)| *time <= now)
+        {
+            missing.extend(self.remove_known(replica, overdue)?);
+        }
+        while let Some(announcement) = self.new_announcements.pop() {
+            if let Some(unknown) = self.remove_known(replica, announcement)? {
+                missing.extend((unknown.topic == replica.get_inbox()).then(|| unknown.clone()));
+                self.announced_count += unknown.ids.len();
+                let overdue = Announcement { is_overdue: true, ..unknown };
+                self.open_announcements.push_back((now + grace_period, overdue));
+            }
+        }
+        Ok(missing)
+    }
+
+    fn record_name(
+        &mut self,
+        connection: ConnectionId,
+        id: ShortId,
+        now: Time,
+    ) -> Option<&mut EventState> {
+        if self.events.len() < MAX_EVENT_COUNT && !self.events.contains_key(&id) {
+            self.events.insert(id, EventState::Announced(Vec::new()));
+            // An announced event can arrive late, and then waits for its other names.
+            self.expiries.push_back((now + 3 * NAMING_TIMEOUT, id));
+        }
+        let state = self.events.get_mut(&id)?;
+        match state {
+            EventState::Announced(namers) if namers.contains(&connection) => {}
+            EventState::Announced(namers) => namers.push(connection),
+            EventState::Arrived(_, unnamed) => unnamed.retain(|other| *other != connection),
+        }
+        Some(state)
+    }
+
+    fn remove_known(
+        &mut self,
+        replica: &mut impl Replica,
+        announcement: Announcement,
+    ) -> Result<Option<Announcement>, Error> {
+        self.announced_count -= announcement.ids.len();
+        let ids = replica.filter_unknown(announcement.ids)?;
+        Ok((!ids.is_empty()).then_some(Announcement { ids, ..announcement }))
+    }
+}

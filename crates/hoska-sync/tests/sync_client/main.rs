@@ -1,0 +1,18 @@
+//! Runs the sync client against real relay logic on a virtual clock. Every duration is virtual, so
+//! the assertions on time do not depend on the machine.
+#![allow(clippy::unwrap_used)]
+
+mod catch_up;
+mod failover;
+mod faulty_relays;
+mod history;
+mod idle;
+mod listeners;
+mod long_events;
+mod orphans;
+mod overload;
+mod publishing;
+mod reconnect;
+mod sealing;
+mod store;
+mod world;
