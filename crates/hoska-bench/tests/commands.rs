@@ -72,7 +72,7 @@ fn relay_outages_violate_no_promise() {
 #[test]
 fn partitions_violate_no_promise_and_each_side_saves() {
     let report = run_fault_scenario("partitions");
-    // Without stand-ins, the small side would save nothing for the 15 s of a partition.
+    // Without fallback replicas, the small side would save nothing for the 15 s of a partition.
     assert!(report["max_save_delay_s"].as_f64().unwrap() < 10.0, "{}", report["slowest_sends"]);
 }
 

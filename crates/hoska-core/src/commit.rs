@@ -170,7 +170,7 @@ impl Engine {
         if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
             self.gate = gate;
             self.memory.contact = contact;
-            // A read-only operation stands although its upkeep has failed.
+            // A read-only operation stands although its maintenance has failed.
             if !output.as_ref().is_some_and(|output| output.is_read_only) {
                 self.memory.groups_with_work.clear();
                 self.memory.groups_awaiting_lookups.clear();
@@ -196,12 +196,12 @@ impl Engine {
         }
         match (output, result) {
             (Some(Output { value, .. }), Ok(())) => Ok(value),
-            // Only the upkeep has failed, as on a full disk, which must not prevent reading.
+            // Only the maintenance has failed, as on a full disk, which must not prevent reading.
             (Some(Output { value, is_read_only: true }), Err(error)) => {
                 tracing::debug!(%error, "cannot commit the upkeep of a read");
                 let delay = &mut self.memory.confirmation_delay;
                 *delay = delay.map(|delay| delay.max(WORK_RETRY_DELAY));
-                self.check_sync().map(|()| value)
+                self.check_fsync_status().map(|()| value)
             }
             (_, Err(error)) => Err(error),
             (None, Ok(())) => unreachable!("a savepoint commits only after its operation"),
@@ -264,7 +264,7 @@ impl Engine {
 
     /// Opens a transaction unless one is open, and replays into it what a crash or an error undid.
     fn begin_transaction(&mut self) -> Result<(), Error> {
-        self.check_sync()?;
+        self.check_fsync_status()?;
         self.commit_migration_if_space()?;
         if !self.connection.is_autocommit() {
             return Ok(());
@@ -314,16 +314,16 @@ impl Engine {
         }
         self.sync_state.finish_commit(&self.connection)?;
         self.redo_log.reset();
-        let upkeep = match std::mem::take(&mut self.memory.has_erased_secret) || is_low {
+        let maintenance = match std::mem::take(&mut self.memory.has_erased_secret) || is_low {
             true => self.truncate_wal(),
             false if self.reserve.is_complete() => Ok(()),
             false => self.reserve.refill(&self.connection),
         };
         // The transaction has committed, so only a failed fsync may fail it.
-        if let Err(error) = upkeep {
+        if let Err(error) = maintenance {
             tracing::warn!(%error, "cannot restore the reserve of disk space");
         }
-        self.check_sync()
+        self.check_fsync_status()
     }
 
     /// Discards the open transaction, unless it has a migration. Some errors have ended it already.

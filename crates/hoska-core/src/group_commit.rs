@@ -70,7 +70,7 @@ impl GroupCommitter {
             }
         }
         engine.sync_state.is_grouping = false;
-        engine.check_sync()?;
+        engine.check_fsync_status()?;
         engine.sync_state.sync_wal(&engine.connection)?;
         Ok(Committed { value, work_error })
     }
@@ -136,7 +136,7 @@ impl SyncState {
 
 impl Engine {
     /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.
-    pub fn check_sync(&self) -> Result<(), Error> {
+    pub fn check_fsync_status(&self) -> Result<(), Error> {
         if self.sync_state.has_failed { Err(Error::SyncFailed) } else { self.check_migration() }
     }
 }
@@ -149,7 +149,7 @@ mod tests {
     use crate::Environment;
     use hoska_base::model::{MAX_TEXT_LENGTH, NewGroup, NewMessage};
     use hoska_store::database;
-    use hoska_sync::store::Replica;
+    use hoska_sync::store::SyncStore;
 
     #[test]
     fn transaction_that_a_replay_opens_in_a_group_is_synced_when_it_commits_later() {

@@ -94,7 +94,7 @@ pub struct Memory {
     /// on retained batches bounds their number.
     pub blocking_uploads: BTreeMap<UploadPosition, Refusal>,
     pub answer_log: AnswerLog,
-    /// See [`hoska_sync::store::Replica::record_denied_events`].
+    /// See [`hoska_sync::store::SyncStore::record_denied_events`].
     pub denied_ids: LruCache<ShortId, ()>,
     /// Whether the caller is the LAN protocol, from which no import is withheld.
     pub is_serving_peers: bool,

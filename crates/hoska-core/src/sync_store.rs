@@ -12,15 +12,15 @@ use hoska_wire::{
 
 use crate::Engine;
 use crate::events::repair::MIN_POLL_INTERVAL;
-use crate::groups::state::Standing;
-use crate::transaction::{Facet, Transaction};
+use crate::groups::state::EpochRange;
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_sync::store::{
-    Changes, LookupOutcomes, PeerReplica, Presence, Replica, Request, SyncTime, TopicInterest,
+    Changes, LookupOutcomes, PeerStore, Presence, Request, SyncStore, SyncTime, TopicInterest,
     TopicMode, Upload, UploadPosition, UploadReport,
 };
 
-impl Replica for Engine {
+impl SyncStore for Engine {
     fn get_network(&self) -> &Network {
         &self.network
     }
@@ -45,7 +45,7 @@ impl Replica for Engine {
         self.transact(|transaction| transaction.list_topics())
     }
 
-    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
+    fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error> {
         self.transact(|transaction| match transaction.sum_withheld(topic)?.is_empty() {
             true => transaction.record_saved_imports(topic),
             false => Ok(()),
@@ -220,8 +220,9 @@ impl Replica for Engine {
 
     fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
-            let mut ids = transaction.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?;
-            ids.extend(transaction.gate.list_facet_roots(topic, Facet::SECRET)?);
+            let mut ids =
+                transaction.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
+            ids.extend(transaction.gate.list_condition_kind_roots(topic, ConditionKind::SECRET)?);
             Ok(ids)
         })
     }
@@ -349,7 +350,7 @@ impl Replica for Engine {
     }
 }
 
-impl PeerReplica for Engine {
+impl PeerStore for Engine {
     fn get_revision(&self) -> u64 {
         self.get_feed_sequence()
     }
@@ -404,19 +405,20 @@ impl Transaction<'_> {
 
     fn list_topics(&self) -> Result<Vec<TopicInterest>, Error> {
         let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
-        let carried_topics = BTreeSet::from_iter(read_topics("SELECT topic FROM carried_topics")?);
+        let forwarded_topics =
+            BTreeSet::from_iter(read_topics("SELECT topic FROM carried_topics")?);
         let build_interest = |topic, mode, last_epoch, message_epochs| TopicInterest {
             topic,
             mode,
-            has_imports: carried_topics.contains(&topic),
+            has_imports: forwarded_topics.contains(&topic),
             wrap_hint: self.memory.secrets.id().derive_wrap_hint(topic),
             control_epochs: 0..=last_epoch,
             message_epochs,
         };
         // A later source overrides an earlier one for the same topic.
         let mut interests = BTreeMap::new();
-        for &topic in &carried_topics {
-            interests.insert(topic, build_interest(topic, TopicMode::Carried, Epoch::MAX, None));
+        for &topic in &forwarded_topics {
+            interests.insert(topic, build_interest(topic, TopicMode::Forwarded, Epoch::MAX, None));
         }
         let mut open_topics = read_topics("SELECT topic FROM invitations")?;
         open_topics.push(self.memory.get_inbox());
@@ -436,7 +438,7 @@ impl Transaction<'_> {
             "SELECT topic FROM groups WHERE is_dropped UNION SELECT topic FROM unsynced_leaves
              UNION SELECT topic FROM key_requests WHERE needs_sync",
         )?;
-        for (topic, Standing { first_epoch, last_epoch }) in self.list_standings()? {
+        for (topic, EpochRange { first_epoch, last_epoch }) in self.list_epoch_ranges()? {
             let (mode, last_epoch) = match last_epoch {
                 Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),
                 _ => (TopicMode::Subscribed, Epoch::MAX),

@@ -18,9 +18,9 @@ use hoska_base::Error;
 use hoska_store::reserve::Priority;
 
 /// What events wait for besides other events. The values are stored.
-pub enum Facet {}
+pub enum ConditionKind {}
 
-impl Facet {
+impl ConditionKind {
     /// The control key of the create or key event.
     pub const CONTROL_KEY: u8 = 1;
     /// The secret of the key event.
@@ -50,7 +50,7 @@ pub struct Transaction<'a> {
     pub changed_groups: BTreeSet<Topic>,
     /// Groups with new messages, whose keys may be due for rotation.
     pub active_groups: BTreeSet<Topic>,
-    /// Groups that have passed [`Self::check_sync`].
+    /// Groups that have passed [`Self::check_freshness`].
     pub checked_groups: BTreeSet<Topic>,
     /// Authors whose `after_removal` marks may be out of date.
     pub late_authors: BTreeSet<(Topic, Author)>,
@@ -109,8 +109,8 @@ impl<'a> Transaction<'a> {
         self.draft_blocks.flush(&self.gate)
     }
 
-    /// Runs the upkeep that the stored state calls for, which any later transaction can repeat, and
-    /// commits unless `check` then fails. Call [`Self::finish_operation`] first.
+    /// Runs the maintenance that the stored state calls for, which any later transaction can
+    /// repeat, and commits unless `check` then fails. Call [`Self::finish_operation`] first.
     pub fn commit(
         mut self,
         check: impl FnOnce(Priority) -> Result<(), Error>,

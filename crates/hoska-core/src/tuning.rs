@@ -20,7 +20,7 @@ impl Engine {
             return Ok(());
         }
         if [workload, self.workload].contains(&Workload::Append) {
-            self.check_sync()?;
+            self.check_fsync_status()?;
             self.commit_deferred()?;
             self.sync_state.prepare_journal_change(&self.connection)?;
             // A failure can leave either journal in use, and only this workload is safe with both.

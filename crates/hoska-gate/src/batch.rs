@@ -107,7 +107,7 @@ impl<'a> Batch<'a> {
         let Some(id) = first_missing else {
             return Ok(Some(Ready(candidate)));
         };
-        self.hold(candidate, Condition { id, facet: Condition::SETTLED })?;
+        self.hold(candidate, Condition { id, condition_kind: Condition::SETTLED })?;
         Ok(None)
     }
 
@@ -180,7 +180,7 @@ impl<'a> Batch<'a> {
             candidate.get_position(),
             &candidate.event.payload,
         )?;
-        self.satisfy(Condition { id, facet: Condition::SETTLED })
+        self.satisfy(Condition { id, condition_kind: Condition::SETTLED })
     }
 }
 

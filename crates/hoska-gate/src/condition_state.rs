@@ -8,5 +8,6 @@ pub(crate) const HELD: u8 = 1;
 pub(crate) const SATISFIED: u8 = 2;
 /// No longer requested, because all its waiters have expired.
 pub(crate) const ABANDONED: u8 = 3;
-/// A facet whose waiters have all expired. It is still requested, because nothing else supplies it.
+/// A condition kind whose waiters have all expired. It is still requested, because nothing else
+/// supplies it.
 pub(crate) const DORMANT: u8 = 4;

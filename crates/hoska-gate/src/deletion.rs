@@ -49,7 +49,7 @@ impl Batch<'_> {
     /// Reverses [`Self::shrink_entries`] for one event.
     pub fn restore_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
         self.replace_payload(id, payload)?;
-        self.satisfy(Condition { id, facet: Condition::SETTLED })
+        self.satisfy(Condition { id, condition_kind: Condition::SETTLED })
     }
 
     /// Lists held events with their topics by ascending ID above `after`, up to `max_count`.

@@ -19,7 +19,7 @@ const MAX_SCANNED_COUNT: usize = 1024;
 pub(crate) enum Index {
     /// Events in any state, and unresolved candidates.
     Events,
-    /// Conditions that are not satisfied, of any facet.
+    /// Conditions that are not satisfied, of any condition kind.
     Conditions,
 }
 

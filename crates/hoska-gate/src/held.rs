@@ -62,7 +62,7 @@ impl Batch<'_> {
                     "UPDATE OR ROLLBACK gate_conditions
                      SET id = NULL, state = {SATISFIED}, due_ms = 0 WHERE id = ? AND facet = ?"
                 ),
-                (condition.id.0, condition.facet),
+                (condition.id.0, condition.condition_kind),
             )? as u64;
         }
         Ok(())
@@ -125,7 +125,7 @@ impl Batch<'_> {
 
     /// Makes an event, whose head is at `position`, an expired one that waits for itself.
     fn request_again(&mut self, event: &Event, position: i64) -> Result<(), Error> {
-        let itself = Condition { id: event.id, facet: Condition::SETTLED };
+        let itself = Condition { id: event.id, condition_kind: Condition::SETTLED };
         let number = self.register_condition(itself, event.topic)?;
         self.restart_requests(number)?;
         self.insert_waiter(event, position, number, true)

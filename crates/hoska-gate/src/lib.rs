@@ -106,11 +106,11 @@ pub struct Condition {
     pub id: EventId,
     /// [`Condition::SETTLED`], or a number that the caller assigns to a resource of that event,
     /// such as a secret, and reports through [`Batch::satisfy`].
-    pub facet: u8,
+    pub condition_kind: u8,
 }
 
 impl Condition {
-    /// The facet that the gate satisfies when the event gets its outcome.
+    /// The condition kind that the gate satisfies when the event gets its outcome.
     pub const SETTLED: u8 = 0;
 }
 

@@ -19,8 +19,9 @@ const QUICK_REQUEST_COUNT: u32 = 12;
 const QUICK_REQUEST_INTERVAL_MS: u64 = 600;
 /// Applies to orphans. A caller that waits, or a new source, [shortens](ATTENDED_DELAY) it.
 const MAX_EVENT_INTERVAL_MS: u64 = 3_600_000;
-/// Any other facet arrives only on request, so this bounds the delay after its holder returns.
-const MAX_FACET_INTERVAL_MS: u64 = 5_000;
+/// Any other condition kind arrives only on request, so this bounds the delay after its holder
+/// returns.
+const MAX_CONDITION_KIND_INTERVAL_MS: u64 = 5_000;
 /// The most roots per poll that became due since the previous poll.
 const MAX_TIMELY_ROOTS: usize = 512;
 /// The most roots per poll that were passed over earlier. Each causes a series of timely requests,
@@ -42,7 +43,7 @@ pub struct Root {
     pub topic: Topic,
     /// The number of earlier requests.
     pub request_count: u32,
-    /// Whether it is a facet whose waiters have all expired.
+    /// Whether it is a condition kind whose waiters have all expired.
     pub is_dormant: bool,
     number: i64,
     since_ms: u64,
@@ -52,7 +53,7 @@ impl Root {
     fn read(row: &Row<'_>) -> rusqlite::Result<Self> {
         Ok(Self {
             number: row.get(0)?,
-            condition: Condition { id: EventId(row.get(1)?), facet: row.get(2)? },
+            condition: Condition { id: EventId(row.get(1)?), condition_kind: row.get(2)? },
             topic: Topic(row.get(3)?),
             is_dormant: row.get::<_, u8>(4)? == DORMANT,
             request_count: row.get(5)?,
@@ -62,8 +63,9 @@ impl Root {
 
     fn get_backoff_ms(&self) -> u64 {
         let exponent = self.request_count.saturating_sub(QUICK_REQUEST_COUNT).min(16);
-        let is_event = self.condition.facet == Condition::SETTLED;
-        let max_interval = if is_event { MAX_EVENT_INTERVAL_MS } else { MAX_FACET_INTERVAL_MS };
+        let is_event = self.condition.condition_kind == Condition::SETTLED;
+        let max_interval =
+            if is_event { MAX_EVENT_INTERVAL_MS } else { MAX_CONDITION_KIND_INTERVAL_MS };
         (QUICK_REQUEST_INTERVAL_MS << exponent).min(max_interval)
     }
 }
@@ -78,7 +80,7 @@ pub struct MissingCursor {
 impl Batch<'_> {
     /// Requests an event that a caller waits for. Each call ends the backoff of earlier requests.
     pub fn request_for_caller(&mut self, id: EventId, topic: Topic) -> Result<(), Error> {
-        let condition = Condition { id, facet: Condition::SETTLED };
+        let condition = Condition { id, condition_kind: Condition::SETTLED };
         let number = self.schedule_condition(condition, topic, Duration::ZERO)?;
         // A root that has been passed over must not wait behind the orphans.
         let update = formatcp!(
@@ -120,7 +122,11 @@ impl Batch<'_> {
     /// Requests an event that nothing waits for after `delay`, unless the gate has it by then.
     pub fn request(&mut self, id: EventId, topic: Topic, delay: Duration) -> Result<(), Error> {
         if !self.is_unresolved(id) && matches!(self.get_state(id)?, None | Some(State::Expired)) {
-            self.schedule_condition(Condition { id, facet: Condition::SETTLED }, topic, delay)?;
+            self.schedule_condition(
+                Condition { id, condition_kind: Condition::SETTLED },
+                topic,
+                delay,
+            )?;
         }
         Ok(())
     }
@@ -221,7 +227,8 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Ends the postponement of a topic's facets, because somebody can now answer for them.
+    /// Ends the postponement of a topic's condition kinds, because somebody can now answer for
+    /// them.
     pub fn resume_requests(&mut self, topic: Topic) -> Result<(), Error> {
         let due_ms = self.compute_due_ms(FIRST_REQUEST_DELAY);
         self.execute(
@@ -234,7 +241,7 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Returns the number of the row for `condition`, which it creates or revives if necessary.
+    /// Returns the number of the row for `condition`, which it creates or reactivates if necessary.
     pub(crate) fn register_condition(
         &mut self,
         condition: Condition,
@@ -255,7 +262,7 @@ impl Batch<'_> {
         topic: Topic,
         delay: Duration,
     ) -> Result<i64, Error> {
-        let Condition { id, facet } = condition;
+        let Condition { id, condition_kind } = condition;
         let (now_ms, due_ms) = (self.counters.connected_ms, self.compute_due_ms(delay));
         let query = formatcp!(
             "SELECT number,
@@ -264,7 +271,7 @@ impl Batch<'_> {
              FROM gate_conditions WHERE id = ? AND facet = ?"
         );
         let read_row = |row: &Row<'_>| Ok((row.get(0)?, row.get(1)?));
-        match self.query_optional(query, (due_ms, id.0, facet), read_row)? {
+        match self.query_optional(query, (due_ms, id.0, condition_kind), read_row)? {
             Some((number, false)) => Ok(number),
             // The root was given up, or its first request is due later than this caller needs.
             Some((number, true)) => {
@@ -279,12 +286,12 @@ impl Batch<'_> {
                 Ok(number)
             }
             None => {
-                let is_held =
-                    facet == Condition::SETTLED && self.get_held_state(id)? == Some(State::Held);
+                let is_held = condition_kind == Condition::SETTLED
+                    && self.get_held_state(id)? == Some(State::Held);
                 let state = if is_held { HELD } else { ROOT };
                 self.execute(
                     "INSERT OR ROLLBACK INTO gate_conditions VALUES (NULL, ?, ?, ?, ?, 0, ?, ?)",
-                    params![id.0, facet, topic.0, state, now_ms, due_ms],
+                    params![id.0, condition_kind, topic.0, state, now_ms, due_ms],
                 )?;
                 self.counters.conditions += 1;
                 self.filter.insert(Index::Conditions, id);
@@ -298,8 +305,8 @@ impl Batch<'_> {
         self.counters.connected_ms + (delay.as_millis() as u64).max(1)
     }
 
-    /// Abandons an event, or makes a facet dormant, unless pinned events still wait for it. Returns
-    /// whether it did.
+    /// Abandons an event, or makes a condition kind dormant, unless pinned events still wait for
+    /// it. Returns whether it did.
     fn abandon_if_unused(&self, root: &Root) -> Result<bool, Error> {
         let update = formatcp!(
             "UPDATE gate_conditions SET state = iif(facet = 0, {ABANDONED}, {DORMANT})

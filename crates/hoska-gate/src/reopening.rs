@@ -36,31 +36,39 @@ impl Batch<'_> {
         self.satisfy(condition)
     }
 
-    /// Like [`Batch::satisfy`], for every condition with `facet`, which is not 0.
-    pub fn satisfy_facet(&mut self, facet: u8) -> Result<(), Error> {
+    /// Like [`Batch::satisfy`], for every condition with `condition_kind`, which is not 0.
+    pub fn satisfy_condition_kind(&mut self, condition_kind: u8) -> Result<(), Error> {
         let update = formatcp!(
             "UPDATE gate_conditions SET id = NULL, state = {SATISFIED}, due_ms = 0
              WHERE facet > 0 AND facet = ? AND id IS NOT NULL"
         );
-        self.counters.satisfied += self.execute(update, [facet])? as u64;
+        self.counters.satisfied += self.execute(update, [condition_kind])? as u64;
         Ok(())
     }
 
-    /// Returns whether a root of `topic` has one of `facets`, which do not include 0.
-    pub fn has_roots(&self, topic: Topic, facets: RangeInclusive<u8>) -> Result<bool, Error> {
+    /// Returns whether a root of `topic` has one of `condition_kinds`, which do not include 0.
+    pub fn has_roots(
+        &self,
+        topic: Topic,
+        condition_kinds: RangeInclusive<u8>,
+    ) -> Result<bool, Error> {
         let query = formatcp!(
             "SELECT 1 FROM gate_conditions
              WHERE topic = ? AND state = {ROOT} AND facet > 0 AND facet BETWEEN ? AND ?"
         );
-        self.has_row(query, (topic.0, facets.start(), facets.end()))
+        self.has_row(query, (topic.0, condition_kinds.start(), condition_kinds.end()))
     }
 
-    /// Lists the IDs of the roots of `topic` that have `facet`, which is not 0.
-    pub fn list_facet_roots(&self, topic: Topic, facet: u8) -> Result<Vec<EventId>, Error> {
+    /// Lists the IDs of the roots of `topic` that have `condition_kind`, which is not 0.
+    pub fn list_condition_kind_roots(
+        &self,
+        topic: Topic,
+        condition_kind: u8,
+    ) -> Result<Vec<EventId>, Error> {
         let query = formatcp!(
             "SELECT id FROM gate_conditions WHERE topic = ? AND state = {ROOT} AND facet > 0 AND facet = ?"
         );
-        self.query_all(query, (topic.0, facet), |row| row.get(0).map(EventId))
+        self.query_all(query, (topic.0, condition_kind), |row| row.get(0).map(EventId))
     }
 
     /// Lists the opaque events whose IDs start with `prefix`.

@@ -206,9 +206,9 @@ fn commit_refuses_to_lose_a_candidate() {
 }
 
 #[test]
-fn event_held_again_for_a_satisfied_facet_waits_for_the_next_signal() {
+fn event_held_again_for_a_satisfied_condition_kind_waits_for_the_next_signal() {
     let mut store = Store::new(Limits::default());
-    let secret = Condition { id: build_id(0), facet: 1 };
+    let secret = Condition { id: build_id(0), condition_kind: 1 };
     let mut batch = store.begin();
     let candidate = batch.offer(build_event(1, true, &[])).unwrap().unwrap();
     batch.hold(candidate, secret).unwrap();
@@ -392,7 +392,7 @@ fn caller_that_waits_and_a_new_source_end_the_backoff() {
 
 #[test]
 fn secret_is_requested_after_its_waiters_have_expired_and_8000_return_at_once() {
-    let (limits, secret) = (Limits::default(), Condition { id: build_id(0), facet: 1 });
+    let (limits, secret) = (Limits::default(), Condition { id: build_id(0), condition_kind: 1 });
     let mut store = Store::new(limits);
     let mut batch = store.begin();
     for number in 1..=8000 {

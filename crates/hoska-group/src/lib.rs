@@ -54,7 +54,7 @@ pub use identity::{
 };
 pub use identity::{find_contacts, normalize_characters};
 pub use membership::{
-    Absence, Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
+    Cutoff, Decision, DroppedUser, KeyView, Member, MembershipGap, RosterEntry, SyncProgress, View,
 };
 pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,

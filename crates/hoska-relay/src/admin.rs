@@ -40,10 +40,10 @@ pub struct RelayStatus {
     pub event_count: u64,
     /// The size of the stored events.
     pub stored_bytes: u64,
-    /// The number of home partitions for which the relay may lack saved events.
+    /// The number of primary partitions for which the relay may lack saved events.
     pub catching_up_partition_count: u64,
-    /// The number of partitions with events that some home has not confirmed. A draining relay can
-    /// be removed when this is zero.
+    /// The number of partitions with events that some primary replica has not confirmed. A draining
+    /// relay can be removed when this is zero.
     pub under_replicated_partition_count: u64,
     /// The relays from which this one must copy before it has caught up.
     pub awaited_relays: Vec<RelayId>,

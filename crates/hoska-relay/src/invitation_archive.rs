@@ -1,8 +1,9 @@
 //! Keeps invitations with the groups that they lead to.
 //!
-//! An invitation belongs to its recipient's inbox, whose homes need not be those of its group. Each
-//! partition therefore has a reserved topic, whose events contain the invitations of its groups. It
-//! replicates to every relay, and a relay that stores such an entry also stores the invitation.
+//! An invitation belongs to its recipient's inbox, whose primary replicas need not be those of its
+//! group. Each partition therefore has a reserved topic, whose events contain the invitations of
+//! its groups. It replicates to every relay, and a relay that stores such an entry also stores the
+//! invitation.
 
 use hoska_wire::envelope::NONCE_LENGTH;
 use hoska_wire::frame::Refusal;

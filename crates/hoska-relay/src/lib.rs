@@ -3,7 +3,7 @@
 //! ```text
 //! devices <-> shards <-> router <-> other relays
 //!                         |   \
-//!                     holder   readers
+//!                     replica   readers
 //!                         |   /
 //!                         store
 //! ```

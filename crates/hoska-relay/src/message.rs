@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
-use hoska_wire::frame::{EnvelopeBatch, Holder, HolderVersion, Receipt, RelayFrame, RequestId};
+use hoska_wire::frame::{EnvelopeBatch, Receipt, RelayFrame, Replica, ReplicaVersion, RequestId};
 use hoska_wire::placement::Partition;
 use hoska_wire::query::Query;
 use hoska_wire::{
@@ -18,7 +18,7 @@ use crate::fragments::UploadKey;
 use crate::protocol::{CopyReport, PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
-use crate::topology::{ActiveStandIns, Topology};
+use crate::topology::{ActiveFallbackReplicas, Topology};
 
 /// A device's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +35,7 @@ pub(crate) struct Peer {
     pub link: Option<ConnectionKey>,
 }
 
-/// Who has made a request to the holder or a reader, and about which topic.
+/// Who has made a request to the replica or a reader, and about which topic.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerRequest {
     pub peer: Peer,
@@ -43,13 +43,13 @@ pub(crate) struct PeerRequest {
     pub topic: Topic,
 }
 
-/// Another holder of a partition, whose archive of invitations this relay may lack.
+/// Another replica of a partition, whose archive of invitations this relay may lack.
 #[derive(Clone, Copy)]
 pub(crate) struct ArchiveSource {
     pub peer: Peer,
     /// The request for a copy report that followed the last gap of the link.
     pub request_id: PeerRequestId,
-    /// Whether it is a complete home, whose archive includes those of the other sources.
+    /// Whether it is a complete primary replica, whose archive includes those of the other sources.
     pub is_complete: bool,
 }
 
@@ -57,7 +57,7 @@ pub(crate) struct ArchiveSource {
 pub(crate) enum Message {
     Router(RouterInput),
     Shard(usize, ShardInput),
-    Holder(HolderInput),
+    Replica(ReplicaInput),
     Reader(ReadJob),
     /// The router has adopted a newer directory, which should be saved.
     Topology(Arc<Topology>),
@@ -94,14 +94,14 @@ pub(crate) enum RouterInput {
         write_lag: Duration,
     },
 
-    // From the holder and the readers.
+    // From the replica and the readers.
     Send(Peer, PeerFrame),
     SendCopyReport(Peer, CopyReport),
-    /// A receipt for events that `homes` may lack.
-    StandInReceipt {
+    /// A receipt for events that `primaries` may lack.
+    FallbackReplicaReceipt {
         request: PeerRequest,
         receipt: Receipt,
-        homes: Vec<Peer>,
+        primaries: Vec<Peer>,
     },
     /// Like `Send`, and releases the cost of the read.
     ReadDone {
@@ -118,14 +118,14 @@ pub(crate) enum RouterInput {
     },
     /// The digests after all earlier commits.
     Digests(Vec<(Topic, Digest)>),
-    /// Whether the holder is out of space.
+    /// Whether the replica is out of space.
     Full(bool),
-    /// A publish has left the holder's queue.
+    /// A publish has left the replica's queue.
     Ingested {
         topic: Topic,
         cost: usize,
     },
-    HolderProbed,
+    ReplicaProbed,
 
     // From the operator.
     Directory(SignedDirectory),
@@ -137,7 +137,7 @@ pub(crate) struct DevicePublish {
     pub client: Client,
     pub request_id: RequestId,
     pub topic: Topic,
-    /// The partition whose holders save the events: that of `topic`, or of an invitation's group.
+    /// The partition whose replicas save the events: that of `topic`, or of an invitation's group.
     pub partition: Partition,
     /// The lowest priority among the events.
     pub class: Class,
@@ -154,7 +154,7 @@ pub(crate) struct DeviceQuery {
     pub request_id: RequestId,
     pub topic: Topic,
     pub wrap_hint: WrapHint,
-    pub holder: Holder,
+    pub replica: Replica,
     pub query: Query,
     /// The highest version that the device has from a checkpoint, or 0.
     pub known_version: u32,
@@ -173,11 +173,11 @@ pub(crate) enum ShardInput {
         payload: Bytes,
     },
     /// For one subscriber of `topic`, or for all. `ids` are announced.
-    Checkpoint {
+    DigestChanged {
         topic: Topic,
         connection: Option<ConnectionKey>,
         ids: Vec<ShortId>,
-        versions: Vec<HolderVersion>,
+        versions: Vec<ReplicaVersion>,
     },
     Response(ConnectionKey, RelayFrame),
     /// The router has dropped inputs of these topics while the shard was stalled.
@@ -212,11 +212,11 @@ impl ShardInput {
     }
 }
 
-pub(crate) enum HolderInput {
+pub(crate) enum ReplicaInput {
     Publish {
         request: PeerRequest,
         envelopes: Vec<Bytes>,
-        has_stand_in: bool,
+        has_fallback_replica: bool,
         is_repair: bool,
         /// The receipt waits for the partition's invitations from a complete one, or from all.
         archive_sources: Vec<ArchiveSource>,
@@ -227,7 +227,7 @@ pub(crate) enum HolderInput {
     RequestCopyReport(Peer, PeerRequestId),
     LinkUp(Peer),
     LinkDown(RelayId),
-    ActiveStandIns(ActiveStandIns),
+    ActiveFallbackReplicas(ActiveFallbackReplicas),
     Topology(Arc<Topology>),
     /// A reader found records that fail their checksums.
     Damaged(Vec<(Topic, EventId)>),
@@ -237,7 +237,7 @@ pub(crate) enum HolderInput {
         /// The events of the job that are intact after all.
         intact_events: Vec<(Topic, EventId)>,
     },
-    /// Measures how long the holder's queue is.
+    /// Measures how long the replica's queue is.
     Probe,
 }
 

@@ -62,7 +62,7 @@ define_metrics! {
     backlog_sent_bytes: Counter = Counter::default(),
     /// Subscriptions whose events were dropped because their connection or shard was too slow.
     resyncs: Counter = Counter::default(),
-    /// Checkpoints sent to subscriptions because a holder differs from the live stream.
+    /// Checkpoints sent to subscriptions because a replica differs from the live stream.
     checkpoints: Counter = Counter::default(),
     /// Connections of relays that were refused because they have another protocol version.
     incompatible_links: Counter = Counter::default(),
@@ -90,9 +90,9 @@ define_metrics! {
     ready: Gauge = Gauge::default(),
     /// 1 while the directory lists the relay as draining.
     draining: Gauge = Gauge::default(),
-    /// Home partitions for which the relay may lack saved events.
+    /// Primary partitions for which the relay may lack saved events.
     catching_up_partitions: Gauge = Gauge::default(),
-    /// Partitions with events that some home has not confirmed.
+    /// Partitions with events that some primary replica has not confirmed.
     under_replicated_partitions: Gauge = Gauge::default(),
     /// Other relays with a working link.
     connected_relays: Gauge = Gauge::default(),

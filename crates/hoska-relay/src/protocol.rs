@@ -38,10 +38,10 @@ pub(crate) enum PeerFrame {
         confirmation: Confirmation,
     },
     /// Follows the first frame, and every change.
-    State(HolderState),
+    State(ReplicaState),
     Heartbeat,
 
-    // From an edge to a holder.
+    // From an edge to a replica.
     Subscribe(Vec<Topic>),
     Unsubscribe(Vec<Topic>),
     Publish {
@@ -50,8 +50,8 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         class: Class,
         envelopes: EnvelopeBatch,
-        /// True if a stand-in's receipt may make the events saved.
-        has_stand_in: bool,
+        /// True if a fallback replica's receipt may make the events saved.
+        has_fallback_replica: bool,
         /// See [`hoska_wire::frame::DeviceFrame::Publish`].
         is_repair: bool,
     },
@@ -67,16 +67,16 @@ pub(crate) enum PeerFrame {
         payload: Bytes,
     },
 
-    // From a holder to an edge.
+    // From a replica to an edge.
     /// A refusal for missing dependencies is followed by a receipt if they arrive soon. A full
-    /// holder that has some of the events names them in [`Refusal::AlreadyStored`].
+    /// replica that has some of the events names them in [`Refusal::AlreadyStored`].
     Published {
         request_id: PeerRequestId,
         result: Result<Receipt, Refusal>,
     },
     Answer {
         request_id: PeerRequestId,
-        result: Result<HolderAnswer, Refusal>,
+        result: Result<ReplicaAnswer, Refusal>,
     },
     /// New events. The IDs let the edge discard duplicates without hashing them.
     Push {
@@ -105,7 +105,7 @@ pub(crate) enum PeerFrame {
         prefix: Bytes,
     },
 
-    // Between holders.
+    // Between replicas.
     Pull {
         request_id: PeerRequestId,
         topic: Topic,
@@ -133,49 +133,51 @@ pub(crate) struct CopyReport {
     /// The partitions with unconfirmed events from before that request, or whose copying was
     /// interrupted or is overdue. The part of the scan that remains does not count.
     pub pending: PartitionSet,
-    /// The partitions with unconfirmed events that the sender may have saved together with a stand-in.
+    /// The partitions with unconfirmed events that the sender may have saved together with a
+    /// fallback replica.
     pub stood_in: PartitionSet,
     /// True while the sender cannot read a part of its log, which may have events of any partition.
     pub has_unread_range: bool,
 }
 
-/// What an edge needs to know to choose among holders.
+/// What an edge needs to know to choose among replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct HolderState {
+pub(crate) struct ReplicaState {
     /// False while the disk does not complete writes.
     pub is_available: bool,
     /// True while it has no space for new events.
     pub is_full: bool,
-    /// The partitions that the relay is home to and has caught up on.
+    /// The partitions that the relay is primary replica to and has caught up on.
     pub complete: PartitionSet,
-    /// The partitions that the relay is home to and of which it does not hear every other home.
+    /// The partitions that the relay is primary replica to and of which it does not hear every
+    /// other primary replica.
     pub degraded: PartitionSet,
 }
 
-impl HolderState {
+impl ReplicaState {
     pub fn can_store(&self) -> bool {
         self.is_available && !self.is_full
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct HolderAnswer {
+pub(crate) struct ReplicaAnswer {
     pub is_complete: bool,
-    pub horizon: Epoch,
+    pub retention_watermark: Epoch,
     pub answer: Answer,
 }
 
-/// The frames of anti-entropy that the holder handles.
+/// The frames of anti-entropy that the replica handles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReplicationFrame {
-    /// Asks the receiver to pull whatever it lacks. A lane has one offer outstanding.
+    /// Asks the receiver to pull whatever it lacks. A stream has one offer outstanding.
     Offer {
-        lane: Lane,
+        stream: ReplicationStream,
         items: Vec<OfferItem>,
     },
-    /// The receiver durably stores everything offered in `lane`, except in `failed_topics`.
+    /// The receiver durably stores everything offered in `stream`, except in `failed_topics`.
     OfferDone {
-        lane: Lane,
+        stream: ReplicationStream,
         failed_topics: Vec<Topic>,
         /// Those of `failed_topics` of which a retry would get more.
         interrupted_topics: Vec<Topic>,
@@ -186,12 +188,12 @@ pub(crate) enum ReplicationFrame {
     },
 }
 
-/// Recent changes have their own lane, so that they do not wait for a long catch-up.
+/// Recent changes have their own stream, so that they do not wait for a long catch-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum ReplicationStream {
     /// What changed since the link came up.
     Recent,
-    /// Every topic that the receiver is home to, once per link and directory.
+    /// Every topic that the receiver is primary replica to, once per link and directory.
     Scan(ScanProgress),
 }
 
@@ -212,7 +214,7 @@ pub(crate) struct OfferItem {
     pub skip: u64,
     pub fingerprint: Fingerprint,
     /// In a scan, the epoch below which the topic's messages have expired. Otherwise 0.
-    pub horizon: Epoch,
+    pub retention_watermark: Epoch,
     /// For a whole topic in which anything has expired, the fingerprint of its tombstones.
     pub tombstones: Option<Fingerprint>,
 }
@@ -221,7 +223,8 @@ pub(crate) struct OfferItem {
 pub(crate) enum PullRequest {
     /// The fingerprints of the buckets in an inclusive range.
     Buckets([Bucket; 2]),
-    /// The IDs in each bucket's arrival order, which puts dependencies first, and the requester's horizon.
+    /// The IDs in each bucket's arrival order, which puts dependencies first, and the requester's
+    /// retention watermark.
     Ids(Listing, Epoch),
     /// Envelopes with all their wraps.
     Events(Vec<EventId>),

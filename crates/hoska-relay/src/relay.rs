@@ -14,9 +14,9 @@ use crate::edge::Shard;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
 };
-use crate::message::{HolderInput, Message, RouterInput};
+use crate::message::{Message, ReplicaInput, RouterInput};
 use crate::reader;
-use crate::replication::Holder;
+use crate::replication::Replica;
 use crate::router::Router;
 use crate::storage::{Storage, StorageError};
 use crate::store::Store;
@@ -32,9 +32,9 @@ pub struct Relay {
     store: Store,
     shard: Shard,
     router: Router,
-    holder: Holder,
-    /// Inputs wait here during a commit, as they do in the mailbox of the holder's thread.
-    holder_inputs: Vec<HolderInput>,
+    replica: Replica,
+    /// Inputs wait here during a commit, as they do in the mailbox of the replica's thread.
+    replica_inputs: Vec<ReplicaInput>,
     commit_duration: Duration,
     /// When the commit in progress began.
     commit_start_time: Option<Time>,
@@ -80,10 +80,10 @@ impl Relay {
         let RelayOptions { key, topology, limits } = options;
         let (context, store) = (Context::new(key, limits, 1), Store::new(storage));
         Ok(Self {
-            holder: Holder::open(context.clone(), topology.clone(), store.clone(), now)?,
+            replica: Replica::open(context.clone(), topology.clone(), store.clone(), now)?,
             shard: Shard::new(context.clone(), 0, topology.clone(), now),
             router: Router::new(context.clone(), topology.clone(), now),
-            holder_inputs: Vec::new(),
+            replica_inputs: Vec::new(),
             commit_duration: Duration::ZERO,
             commit_start_time: None,
             dials: VecDeque::new(),
@@ -125,7 +125,7 @@ impl Relay {
         rows.is_ok_and(|rows| rows.iter().any(|row| row.id == id))
     }
 
-    /// Makes each commit block the holder for `duration`, as a slow disk does.
+    /// Makes each commit block the replica for `duration`, as a slow disk does.
     pub fn set_commit_duration(&mut self, duration: Duration) {
         self.commit_duration = duration;
     }
@@ -168,8 +168,8 @@ impl Relay {
         self.router.advance(now);
         let mut messages = Vec::new();
         loop {
-            self.run_holder(now)?;
-            messages.append(&mut self.holder.messages);
+            self.run_replica(now)?;
+            messages.append(&mut self.replica.messages);
             messages.append(self.shard.messages());
             messages.append(self.router.messages());
             if messages.is_empty() {
@@ -179,7 +179,7 @@ impl Relay {
                 match message {
                     Message::Router(input) => self.router.handle_input(input, now),
                     Message::Shard(_, input) => self.shard.handle_input(input, now),
-                    Message::Holder(input) => self.holder_inputs.push(input),
+                    Message::Replica(input) => self.replica_inputs.push(input),
                     Message::Reader(job) => reader::run_job(&self.store, job, &mut messages)?,
                     Message::Topology(topology) => self.topology = topology,
                     Message::Dial(id) => self.dials.push_back(id),
@@ -188,17 +188,19 @@ impl Relay {
         }
     }
 
-    fn run_holder(&mut self, now: Time) -> Result<(), StorageError> {
+    fn run_replica(&mut self, now: Time) -> Result<(), StorageError> {
         if self.commit_start_time.take_if(|time| *time + self.commit_duration <= now).is_some() {
-            self.holder.commit()?;
+            self.replica.commit()?;
         }
         if self.commit_start_time.is_some() {
             return Ok(());
         }
-        self.holder_inputs.drain(..).try_for_each(|input| self.holder.handle_input(input, now))?;
-        self.holder.advance(now)?;
-        if self.commit_duration.is_zero() || !self.holder.has_staged_events() {
-            return self.holder.commit();
+        self.replica_inputs
+            .drain(..)
+            .try_for_each(|input| self.replica.handle_input(input, now))?;
+        self.replica.advance(now)?;
+        if self.commit_duration.is_zero() || !self.replica.has_staged_events() {
+            return self.replica.commit();
         }
         self.commit_start_time = Some(now);
         Ok(())
@@ -207,8 +209,8 @@ impl Relay {
     /// Returns when to call [`Relay::advance`] and [`Relay::poll_action`] if nothing is received.
     pub fn get_deadline(&self) -> Time {
         let commit_end = self.commit_start_time.map(|time| time + self.commit_duration);
-        let holder_deadline = commit_end.unwrap_or_else(|| self.holder.get_deadline());
-        self.shard.get_deadline().min(self.router.get_deadline()).min(holder_deadline)
+        let replica_deadline = commit_end.unwrap_or_else(|| self.replica.get_deadline());
+        self.shard.get_deadline().min(self.router.get_deadline()).min(replica_deadline)
     }
 
     /// Returns the next thing to do.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{BitAnd, BitOr, Sub};
 
-use hoska_wire::placement::{self, HOME_COUNT, PARTITION_COUNT, Partition};
+use hoska_wire::placement::{self, PARTITION_COUNT, PRIMARY_COUNT, Partition};
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
 use hoska_wire::{Credential, Directory, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
@@ -70,20 +70,20 @@ impl Topology {
         Self::new(self.operator_key, signed).ok()
     }
 
-    pub(crate) fn get_homes(&self, partition: Partition) -> &[RelayId] {
+    pub(crate) fn get_primaries(&self, partition: Partition) -> &[RelayId] {
         self.split_ranking(partition).0
     }
 
-    pub(crate) fn get_stand_ins(&self, partition: Partition) -> &[RelayId] {
+    pub(crate) fn get_fallback_replicas(&self, partition: Partition) -> &[RelayId] {
         self.split_ranking(partition).1
     }
 
-    pub(crate) fn is_home(&self, relay: &RelayId, partition: Partition) -> bool {
-        self.get_homes(partition).contains(relay)
+    pub(crate) fn is_primary(&self, relay: &RelayId, partition: Partition) -> bool {
+        self.get_primaries(partition).contains(relay)
     }
 
-    pub(crate) fn list_home_partitions(&self, relay: &RelayId) -> PartitionSet {
-        iter_partitions().filter(|partition| self.is_home(relay, *partition)).collect()
+    pub(crate) fn list_primary_partitions(&self, relay: &RelayId) -> PartitionSet {
+        iter_partitions().filter(|partition| self.is_primary(relay, *partition)).collect()
     }
 
     pub(crate) fn is_revoked(&self, client_key: &PublicKey) -> bool {
@@ -98,7 +98,7 @@ impl Topology {
 
     fn split_ranking(&self, partition: Partition) -> (&[RelayId], &[RelayId]) {
         let ranking = &self.rankings[usize::from(partition)];
-        ranking.split_at(HOME_COUNT.min(ranking.len()))
+        ranking.split_at(PRIMARY_COUNT.min(ranking.len()))
     }
 }
 
@@ -106,8 +106,9 @@ pub(crate) fn iter_partitions() -> impl Iterator<Item = Partition> {
     0..PARTITION_COUNT
 }
 
-/// For each stand-in, the partitions in which it answers queries because no home is reachable.
-pub(crate) type ActiveStandIns = BTreeMap<RelayId, PartitionSet>;
+/// For each fallback replica, the partitions in which it answers queries because no primary replica
+/// is reachable.
+pub(crate) type ActiveFallbackReplicas = BTreeMap<RelayId, PartitionSet>;
 
 /// A set of partitions, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

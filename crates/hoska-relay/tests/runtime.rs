@@ -17,7 +17,9 @@ use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::{RelayConfig, ServeError, files};
 use hoska_wire::fragment::MAX_FRAGMENT_LENGTH;
-use hoska_wire::frame::{DeviceFrame, Holder, Refusal, RelayFrame, Subscription, SubscriptionMode};
+use hoska_wire::frame::{
+    DeviceFrame, Refusal, RelayFrame, Replica, Subscription, SubscriptionMode,
+};
 use hoska_wire::query::Query;
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{
@@ -56,11 +58,11 @@ impl Cluster {
     async fn connect_subscriber(&self, index: usize, topic: Topic) -> Client {
         let (mut client, wrap_hint) = (self.connect(index).await, WRAP_HINT);
         let subscriptions = vec![Subscription { handle: 300, topic, wrap_hint }];
-        let (mode, holder, query) =
-            (SubscriptionMode::Deliver, Holder::Any, Query::Compare(Vec::new()));
+        let (mode, replica, query) =
+            (SubscriptionMode::Deliver, Replica::Any, Query::Compare(Vec::new()));
         client.send_frame(&DeviceFrame::Subscribe { mode, subscriptions }).await;
         client
-            .send_frame(&DeviceFrame::Query { request_id: 0, topic, wrap_hint, holder, query })
+            .send_frame(&DeviceFrame::Query { request_id: 0, topic, wrap_hint, replica, query })
             .await;
         client
             .wait_for_frame(|frame| matches!(frame, RelayFrame::Answer { .. }).then_some(()))
@@ -119,7 +121,7 @@ async fn events_larger_than_socket_buffers_reach_subscribers_at_every_relay() {
         [group.control_events.clone(), vec![large_event], group.create_messages(500)].concat();
     cluster.save(1, &events).await;
     for subscriber in &mut subscribers {
-        // A home that obtains the events by replication pushes them in another order.
+        // A primary replica that obtains the events by replication pushes them in another order.
         let mut expected = BTreeSet::from_iter(events.iter().map(|it| it.trim_wraps(WRAP_HINT)));
         let (mut previous, mut prefix) = (Bytes::new(), Vec::new());
         while !expected.is_empty() {

@@ -29,7 +29,7 @@ impl Tally {
             Err(Violation { promise, late_deliveries, .. }) => {
                 self.late_seeds.extend(late_deliveries.map(|deliveries| (seed, *deliveries)));
                 self.failed_seeds
-                    .extend((promise != Promise::TenSeconds).then_some((seed, promise)));
+                    .extend((promise != Promise::DeliveryDeadline).then_some((seed, promise)));
             }
         }
     }
@@ -77,7 +77,7 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Totals of the seeds that passed:\n{}", self.summary)?;
-        let mut seed_counts = BTreeMap::from([(Promise::TenSeconds, self.late_seeds.len())]);
+        let mut seed_counts = BTreeMap::from([(Promise::DeliveryDeadline, self.late_seeds.len())]);
         for &promise in self.failed_seeds.values() {
             *seed_counts.entry(promise).or_default() += 1;
         }

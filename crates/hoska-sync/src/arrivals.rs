@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hoska_wire::{Class, Envelope, ShortId};
 
 use crate::reconciler::Reconciler;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::{STORE_RETRY_DELAY, Time};
 use hoska_base::{Error, ErrorCategory};
 
@@ -29,9 +29,9 @@ pub(super) struct RefusedDownloads {
 impl RefusedDownloads {
     /// Passes `arrivals` to `receive`. A full store still takes control and urgent events; if it has
     /// refused only the others, that error is the value, and the caller must restart the rounds of messages.
-    pub fn commit_essential<R: Replica>(
+    pub fn commit_essential<R: SyncStore>(
         &mut self,
-        replica: &mut R,
+        store: &mut R,
         reconciler: &mut Reconciler,
         arrivals: Vec<Envelope>,
         receive: fn(&mut R, Vec<Envelope>) -> Result<(), Error>,
@@ -40,12 +40,12 @@ impl RefusedDownloads {
         let length = arrivals.iter().map(|envelope| envelope.bytes().len()).sum();
         let events =
             Vec::from_iter(arrivals.iter().map(|it| (it.id(), it.topic(), it.header().class)));
-        let Err(error) = receive(replica, arrivals) else { return Ok(None) };
+        let Err(error) = receive(store, arrivals) else { return Ok(None) };
         if error.category() != ErrorCategory::StorageFull {
             return Err(error);
         }
         let ids = events.iter().map(|(id, ..)| id.to_short()).collect();
-        let unknown_ids = BTreeSet::from_iter(replica.filter_unknown(ids)?);
+        let unknown_ids = BTreeSet::from_iter(store.filter_unknown(ids)?);
         self.measurement_time.get_or_insert(now + STORE_RETRY_DELAY);
         self.max_length = self.max_length.max(length);
         if self.chunk_ids.len() > MAX_CHUNK_ID_COUNT {
@@ -66,14 +66,14 @@ impl RefusedDownloads {
     /// Ends the wait once the store may have space, and then returns true.
     pub fn advance(
         &mut self,
-        replica: &impl Replica,
+        store: &impl SyncStore,
         reconciler: &mut Reconciler,
         now: Time,
     ) -> bool {
         if self.measurement_time.take_if(|time| *time <= now).is_none() {
             return false;
         }
-        if replica.lacks_space(self.max_length) {
+        if store.lacks_space(self.max_length) {
             self.measurement_time = Some(now + STORE_RETRY_DELAY);
             return false;
         }

@@ -1,7 +1,7 @@
-//! Tells the replica when it has caught up with a topic. Sealing also needs [`crate::freshness`].
+//! Tells the store when it has caught up with a topic. Sealing also needs [`crate::freshness`].
 //!
-//! One holder may be stale or dishonest, so a class is confirmed by rounds on two disjoint paths with
-//! complete holders.
+//! One replica may be stale or dishonest, so a class is confirmed by rounds on two disjoint paths
+//! with complete replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use hoska_wire::{Class, Topic};
 
 use crate::Time;
 use crate::reconciler::SYNCED_CLASSES;
-use crate::store::Replica;
+use crate::store::SyncStore;
 
 /// How long drafts wait for a confirmation after the first round. A side of a partition may never
 /// get one, and must still deliver within ten seconds.
@@ -42,7 +42,7 @@ impl Confirmations {
     /// Records a committed round of a subscribed topic.
     pub fn record_round(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         (topic, class): (Topic, Class),
         is_confirmed: bool,
         timeout: Duration,
@@ -50,7 +50,7 @@ impl Confirmations {
     ) {
         if class == Class::Control && is_confirmed {
             self.fallbacks.insert(topic, None);
-            replica.set_control_synced(topic, !self.is_suspended);
+            store.set_control_synced(topic, !self.is_suspended);
         } else if class == Class::Control {
             let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
             self.fallbacks.entry(topic).or_insert(Some(fallback));
@@ -59,14 +59,14 @@ impl Confirmations {
             && self.confirmed.insert((topic, class))
             && SYNCED_CLASSES.iter().all(|class| self.confirmed.contains(&(topic, *class)))
         {
-            replica.set_history_confirmed(topic, true);
+            store.set_history_confirmed(topic, true);
         }
     }
 
     /// Applies the fallbacks that are due.
     pub fn advance(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         is_downloading: impl Fn(Topic) -> bool,
         now: Time,
     ) {
@@ -75,16 +75,16 @@ impl Confirmations {
                 now >= if is_downloading(topic) { fallback.max_time } else { fallback.time }
             };
             if entry.take_if(is_due).is_some() {
-                replica.set_control_synced(topic, !self.is_suspended);
+                store.set_control_synced(topic, !self.is_suspended);
             }
         }
     }
 
     /// No topic is synced while every connection is silent.
-    pub fn set_suspended(&mut self, replica: &mut impl Replica, is_suspended: bool) {
+    pub fn set_suspended(&mut self, store: &mut impl SyncStore, is_suspended: bool) {
         if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
             for (topic, fallback) in &self.fallbacks {
-                replica.set_control_synced(*topic, fallback.is_none() && !is_suspended);
+                store.set_control_synced(*topic, fallback.is_none() && !is_suspended);
             }
         }
     }
@@ -97,21 +97,21 @@ impl Confirmations {
     }
 
     /// Forgets the rounds of messages, because the device may lack some of the epochs it can read.
-    pub fn reset_messages(&mut self, replica: &mut impl Replica, topic: Topic) {
-        SYNCED_CLASSES[1..].iter().for_each(|class| self.reset_class(replica, topic, *class));
+    pub fn reset_messages(&mut self, store: &mut impl SyncStore, topic: Topic) {
+        SYNCED_CLASSES[1..].iter().for_each(|class| self.reset_class(store, topic, *class));
     }
 
     /// Forgets the rounds of `class`. The caller must restart them.
-    pub fn reset_class(&mut self, replica: &mut impl Replica, topic: Topic, class: Class) {
+    pub fn reset_class(&mut self, store: &mut impl SyncStore, topic: Topic, class: Class) {
         self.confirmed.remove(&(topic, class));
-        replica.set_history_confirmed(topic, false);
+        store.set_history_confirmed(topic, false);
     }
 
     /// Forgets all rounds of a topic whose live events the device may have missed.
-    pub fn reset_topic(&mut self, replica: &mut impl Replica, topic: Topic) {
-        self.reset_messages(replica, topic);
+    pub fn reset_topic(&mut self, store: &mut impl SyncStore, topic: Topic) {
+        self.reset_messages(store, topic);
         self.confirmed.remove(&(topic, Class::Control));
         self.fallbacks.remove(&topic);
-        replica.set_control_synced(topic, false);
+        store.set_control_synced(topic, false);
     }
 }

@@ -13,7 +13,7 @@ pub struct Connectivity {
     pub standby: Option<RelayId>,
     /// The round-trip time to the edge.
     pub round_trip_ms: Option<u64>,
-    /// Whether every topic has been compared with a holder and nothing remains to download.
+    /// Whether every topic has been compared with a replica and nothing remains to download.
     pub is_caught_up: bool,
     /// Whether an idle edge is checked only once a minute.
     pub is_low_power: bool,

@@ -1,4 +1,4 @@
-//! Tells the replica since when it has every saved control event of a topic, and renews that for the
+//! Tells the store since when it has every saved control event of a topic, and renews that for the
 //! groups that have something to seal.
 //!
 //! A live stream proves nothing: it can lag by any time, and resume after an outage with old frames.
@@ -15,7 +15,7 @@ use crate::link::MIN_TIMEOUT;
 use crate::links::Links;
 use crate::path::Path;
 use crate::reconciler::Reconciler;
-use crate::store::{MAX_SYNC_AGE, Replica, SyncTime};
+use crate::store::{MAX_SYNC_AGE, SyncStore, SyncTime};
 
 /// A topic that drafts wait for is compared again at this age, so that the times for which a group and
 /// the inbox are current overlap.
@@ -31,17 +31,17 @@ pub(super) const LOSSY_ROUND_TRIP_COUNT: u32 = 4;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the earliest start of a round that a topic with drafts need not repeat.
-pub(super) fn read_min_start_time(replica: &mut impl Replica) -> SyncTime {
-    replica.read_clock().saturating_sub(REFRESH_AGE).max(replica.get_resume_time())
+pub(super) fn read_min_start_time(store: &mut impl SyncStore) -> SyncTime {
+    store.read_clock().saturating_sub(REFRESH_AGE).max(store.get_resume_time())
 }
 
 #[derive(Default)]
 pub(super) struct Freshness {
     /// Rounds that started earlier count for nothing.
     gap_time: SyncTime,
-    /// The replica's at the latest step.
+    /// The store's at the latest step.
     resume_time: SyncTime,
-    /// What the replica has been told.
+    /// What the store has been told.
     sync_times: BTreeMap<Topic, SyncTime>,
     refreshes: BTreeMap<Topic, Refresh>,
     /// The topics whose latest round has confirmed nothing.
@@ -78,24 +78,23 @@ impl Fallback {
 
 impl Freshness {
     /// Discards all rounds so far, because the device may have missed events.
-    pub fn record_gap(&mut self, replica: &mut impl Replica) {
-        let old =
-            std::mem::replace(self, Self { gap_time: replica.read_clock(), ..Self::default() });
-        old.sync_times.into_keys().for_each(|topic| replica.set_sync_time(topic, None));
+    pub fn record_gap(&mut self, store: &mut impl SyncStore) {
+        let old = std::mem::replace(self, Self { gap_time: store.read_clock(), ..Self::default() });
+        old.sync_times.into_keys().for_each(|topic| store.set_sync_time(topic, None));
     }
 
     /// Forgets a topic that is no longer subscribed, or whose rounds have been discarded.
-    pub fn reset_topic(&mut self, replica: &mut impl Replica, topic: Topic) {
+    pub fn reset_topic(&mut self, store: &mut impl SyncStore, topic: Topic) {
         self.sync_times.remove(&topic);
         self.fallbacks.remove(&topic);
-        replica.set_sync_time(topic, None);
+        store.set_sync_time(topic, None);
     }
 
     /// Records a committed round of the control events of a subscribed topic. Without a
     /// `confirmation_time`, the device dials further relays for `fallback_timeout`.
     pub fn record_round(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         (topic, path): (Topic, Path),
         confirmation_time: Option<SyncTime>,
         fallback_timeout: Duration,
@@ -105,7 +104,7 @@ impl Freshness {
         self.is_unanswered = false;
         if let Some(time) = confirmation_time {
             self.fallbacks.remove(&topic);
-            self.record_sync_time(replica, topic, time);
+            self.record_sync_time(store, topic, time);
         } else {
             self.fallbacks.entry(topic).or_insert(Fallback::new(fallback_timeout, now));
         }
@@ -131,17 +130,17 @@ impl Freshness {
     /// may be reachable now. Returns whether there were any.
     pub fn follow_suspension(
         &mut self,
-        replica: &impl Replica,
+        store: &impl SyncStore,
         timeout: Duration,
         now: Time,
     ) -> bool {
-        let resume_time = replica.get_resume_time();
+        let resume_time = store.get_resume_time();
         let has_resumed = std::mem::replace(&mut self.resume_time, resume_time) < resume_time;
         if self.timed_out_paths.is_empty() && self.fallbacks.values().all(|it| now < it.start_time)
         {
             return false;
         }
-        replica.monitor_suspensions();
+        store.monitor_suspensions();
         if has_resumed {
             self.restart_fallbacks(timeout, now);
             self.refreshes.clear();
@@ -152,10 +151,10 @@ impl Freshness {
     }
 
     /// Makes the unconfirmed topics wait for a new connection, whose relay may have a removal.
-    pub fn revoke_fallbacks(&mut self, replica: &mut impl Replica, now: Time) {
+    pub fn revoke_fallbacks(&mut self, store: &mut impl SyncStore, now: Time) {
         for (topic, fallback) in &self.fallbacks {
             if now >= fallback.start_time && self.sync_times.remove(topic).is_some() {
-                replica.set_sync_time(*topic, None);
+                store.set_sync_time(*topic, None);
             }
         }
     }
@@ -163,13 +162,13 @@ impl Freshness {
     /// Starts the rounds that `awaited_topics` need, and applies the fallbacks that are complete.
     pub fn advance(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         reconciler: &mut Reconciler,
         links: &Links,
         awaited_topics: &BTreeSet<Topic>,
         now: Time,
     ) {
-        let min_time = read_min_start_time(replica).max(self.gap_time);
+        let min_time = read_min_start_time(store).max(self.gap_time);
         self.refreshes.retain(|topic, _| awaited_topics.contains(topic));
         self.timed_out_paths.retain(|(_, path)| links.get(path.connection).is_some());
         let deadline = now + ANSWER_TIMEOUT + links.get_queue_delay() * LOSSY_ROUND_TRIP_COUNT;
@@ -206,7 +205,7 @@ impl Freshness {
                 && !reconciler.is_downloading_controls(topic)
                 && let Some(time) = self.find_fallback_time(reconciler, links, topic, now)
             {
-                self.record_sync_time(replica, topic, time);
+                self.record_sync_time(store, topic, time);
                 if time < min_time {
                     reconciler.discard_control_rounds(topic, min_time);
                 }
@@ -218,11 +217,11 @@ impl Freshness {
     /// Compares the groups that are in use before they expire, so that their next send need not wait.
     pub fn renew_topics(
         &self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         reconciler: &mut Reconciler,
         is_in_use: impl Fn(Topic) -> bool,
     ) {
-        let (time, inbox) = (replica.read_clock(), replica.get_inbox());
+        let (time, inbox) = (store.read_clock(), store.get_inbox());
         let min_time = time.saturating_sub(REFRESH_AGE);
         for (&topic, &sync_time) in &self.sync_times {
             if topic != inbox && sync_time + MAX_SYNC_AGE > time && is_in_use(topic) {
@@ -258,7 +257,7 @@ impl Freshness {
         times.filter(|time| *time > now).min()
     }
 
-    /// Returns since when the device has what every reachable holder has, once all have answered.
+    /// Returns since when the device has what every reachable replica has, once all have answered.
     fn find_fallback_time(
         &self,
         reconciler: &mut Reconciler,
@@ -280,13 +279,13 @@ impl Freshness {
         latest_rounds.into_values().min().filter(|_| has_all_connections && has_all_paths)
     }
 
-    fn record_sync_time(&mut self, replica: &mut impl Replica, topic: Topic, time: SyncTime) {
+    fn record_sync_time(&mut self, store: &mut impl SyncStore, topic: Topic, time: SyncTime) {
         if self.refreshes.get(&topic).is_some_and(|refresh| time >= refresh.min_time) {
             self.refreshes.remove(&topic);
         }
         if time >= self.gap_time && self.sync_times.get(&topic).is_none_or(|old| time > *old) {
             self.sync_times.insert(topic, time);
-            replica.set_sync_time(topic, Some(time));
+            store.set_sync_time(topic, Some(time));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The device's side of the sync protocol, without I/O. `docs/sync.md` specifies the protocol.
 //!
 //! The caller reports what happens to connections with the `handle_` methods of [`Client`], and
-//! calls [`Client::step`] after that, after any other use of the replica, and at
+//! calls [`Client::step`] after that, after any other use of the store, and at
 //! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
 
 mod arrivals;

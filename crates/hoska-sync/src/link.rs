@@ -228,7 +228,7 @@ impl Link {
     }
 
     /// Returns whether answers queue behind live events. A relay reads its clock as it writes, so
-    /// neither its load, a slow holder nor a queue on the uplink looks alike.
+    /// neither its load, a slow replica nor a queue on the uplink looks alike.
     pub fn is_lagging(&self, now: Time) -> bool {
         self.lag_meter.as_ref().is_some_and(|meter| meter.is_lagging(now))
     }

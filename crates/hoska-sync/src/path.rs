@@ -1,38 +1,38 @@
-//! The paths that requests can take: each connection, combined with each holder that it reaches.
+//! The paths that requests can take: each connection, combined with each replica that it reaches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_wire::placement::{
-    HOME_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition, rank_relays,
+    PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition, rank_relays,
 };
 use hoska_wire::{Directory, RelayId, Topic};
 
 use crate::{ConnectionId, Time};
 
-/// A connection and the holder that its relay asks.
+/// A connection and the replica that its relay asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Path {
     pub connection: ConnectionId,
     /// The relay at the other end of `connection`.
     pub relay: RelayId,
-    pub holder: RelayId,
+    pub replica: RelayId,
 }
 
 impl Path {
-    /// Returns the path on which `relay` answers itself, or chooses the holders.
+    /// Returns the path on which `relay` answers itself, or chooses the replicas.
     pub fn to_relay(connection: ConnectionId, relay: RelayId) -> Self {
-        Self { connection, relay, holder: relay }
+        Self { connection, relay, replica: relay }
     }
 
     pub fn contains(self, relay: RelayId) -> bool {
-        self.relay == relay || self.holder == relay
+        self.relay == relay || self.replica == relay
     }
 
     /// Returns how many of this path's two roles are taken by relays of `other`.
     pub fn count_shared(self, other: Self) -> usize {
-        usize::from(other.contains(self.relay)) + usize::from(other.contains(self.holder))
+        usize::from(other.contains(self.relay)) + usize::from(other.contains(self.replica))
     }
 
     /// Returns whether no relay is on both paths, so that one faulty relay affects at most one.
@@ -58,25 +58,25 @@ pub(super) struct Route {
 }
 
 impl Route {
-    /// Returns the path to `holder`, unless the relay reports it as unreachable.
-    pub fn find_path(&self, holder: RelayId) -> Option<Path> {
-        let path = Path { connection: self.connection, relay: self.relay, holder };
-        (self.is_responsive && !self.unreachable_relays.contains(&holder)).then_some(path)
+    /// Returns the path to `replica`, unless the relay reports it as unreachable.
+    pub fn find_path(&self, replica: RelayId) -> Option<Path> {
+        let path = Path { connection: self.connection, relay: self.relay, replica };
+        (self.is_responsive && !self.unreachable_relays.contains(&replica)).then_some(path)
     }
 }
 
 /// In the order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum HolderRole {
-    Home,
-    /// The relay stores new events here, because it reaches too few homes.
-    ActiveStandIn,
-    /// It may have events from an earlier outage, which full homes cannot copy.
-    IdleStandIn,
+pub(super) enum ReplicaRole {
+    Primary,
+    /// The relay stores new events here, because it reaches too few primary replicas.
+    ActiveFallbackReplica,
+    /// It may have events from an earlier outage, which full primary replicas cannot copy.
+    IdleFallbackReplica,
 }
 
 /// The paths of one topic, best first if nothing has been measured.
-pub(super) type TopicPaths = Arc<[(Path, HolderRole)]>;
+pub(super) type TopicPaths = Arc<[(Path, ReplicaRole)]>;
 
 pub(super) struct Topology {
     directory: Directory,
@@ -84,7 +84,7 @@ pub(super) struct Topology {
     routes: Vec<Route>,
     /// Ranking hashes every relay of the directory.
     cache: BTreeMap<Partition, TopicPaths>,
-    /// Spreads the devices over the homes.
+    /// Spreads the devices over the primary replicas.
     salt: u8,
 }
 
@@ -123,29 +123,36 @@ impl Topology {
         has_changed
     }
 
-    /// Lists the paths to the reachable homes, and to the first stand-ins, of each responsive route.
+    /// Lists the paths to the reachable primary replicas, and to the first fallback replicas, of
+    /// each responsive route.
     pub fn list_paths(&mut self, topic: Topic) -> TopicPaths {
         let partition = get_partition(&topic);
         let build_paths = || {
-            let holders = rank_relays(&self.directory, partition);
-            let (homes, stand_ins) = holders.split_at(HOME_COUNT.min(holders.len()));
+            let replicas = rank_relays(&self.directory, partition);
+            let (primaries, fallback_replicas) =
+                replicas.split_at(PRIMARY_COUNT.min(replicas.len()));
             let mut paths = Vec::new();
             for (route_index, route) in self.routes.iter().enumerate() {
-                let homes = homes.iter().filter_map(|home| route.find_path(*home));
-                let stand_ins = stand_ins.iter().filter_map(|id| route.find_path(*id));
-                let get_role = |index| match index + homes.clone().count() {
-                    ..SAVED_RECEIPT_COUNT => HolderRole::ActiveStandIn,
-                    _ => HolderRole::IdleStandIn,
+                let primaries = primaries.iter().filter_map(|primary| route.find_path(*primary));
+                let fallback_replicas =
+                    fallback_replicas.iter().filter_map(|id| route.find_path(*id));
+                let get_role = |index| match index + primaries.clone().count() {
+                    ..SAVED_RECEIPT_COUNT => ReplicaRole::ActiveFallbackReplica,
+                    _ => ReplicaRole::IdleFallbackReplica,
                 };
-                let stand_ins = stand_ins.zip((0..SAVED_RECEIPT_COUNT).map(get_role));
-                let all = homes.clone().map(|path| (path, HolderRole::Home)).chain(stand_ins);
+                let fallback_replicas =
+                    fallback_replicas.zip((0..SAVED_RECEIPT_COUNT).map(get_role));
+                let all = primaries
+                    .clone()
+                    .map(|path| (path, ReplicaRole::Primary))
+                    .chain(fallback_replicas);
                 paths.extend(all.map(|(path, role)| (route_index, path, role)));
             }
-            // A local holder saves a hop. Another route's relay is left to that route.
-            paths.sort_by_key(|&(route_index, Path { relay, holder, .. }, role)| {
-                let is_connected = self.routes.iter().any(|route| route.relay == holder);
-                let spread = holder.0[usize::from(self.salt) % holder.0.len()] ^ self.salt;
-                (role, route_index, holder != relay, is_connected, spread)
+            // A local replica saves a hop. Another route's relay is left to that route.
+            paths.sort_by_key(|&(route_index, Path { relay, replica, .. }, role)| {
+                let is_connected = self.routes.iter().any(|route| route.relay == replica);
+                let spread = replica.0[usize::from(self.salt) % replica.0.len()] ^ self.salt;
+                (role, route_index, replica != relay, is_connected, spread)
             });
             paths.into_iter().map(|(_, path, role)| (path, role)).collect()
         };

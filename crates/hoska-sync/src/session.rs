@@ -6,7 +6,7 @@ use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{FrontCoded, Handle, MAX_SHARED_LENGTH, SubscriptionMode};
 use hoska_wire::{Envelope, ShortId, Topic};
 
-/// More than a topic has holders, so every current version is remembered.
+/// More than a topic has replicas, so every current version is remembered.
 const MAX_VERSION_COUNT: usize = 8;
 /// How many deliveries [`Session::record_delivery`] compares a new one with.
 const MAX_RECENT_COUNT: usize = 16;

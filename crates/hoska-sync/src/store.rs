@@ -20,7 +20,7 @@ use hoska_base::Error;
 /// The most tombstones of one topic that a device downloads and stores. Beyond them it relies on counts.
 pub const MAX_TOMBSTONE_COUNT: u64 = 1 << 20;
 
-/// A reading of [`Replica::read_clock`].
+/// A reading of [`SyncStore::read_clock`].
 pub type SyncTime = Duration;
 
 /// The age above which a round no longer allows sealing. With the time of the sealing transaction,
@@ -34,8 +34,8 @@ pub enum TopicMode {
     Subscribed,
     /// A group that it is no longer in: download and upload once per connection.
     Archived,
-    /// Imported for others: only upload what a holder lacks.
-    Carried,
+    /// Imported for others: only upload what a replica lacks.
+    Forwarded,
 }
 
 /// A topic that a device synchronizes.
@@ -46,7 +46,7 @@ pub struct TopicInterest {
     /// What to do with it.
     pub mode: TopicMode,
     /// Whether this device may have the only copy of an imported event. All epochs and classes are
-    /// then compared for upload, until [`Replica::finish_carrying`].
+    /// then compared for upload, until [`SyncStore::finish_forwarding`].
     pub has_imports: bool,
     /// Selects this device's wraps.
     pub wrap_hint: WrapHint,
@@ -57,14 +57,14 @@ pub struct TopicInterest {
     pub message_epochs: Option<RangeInclusive<Epoch>>,
 }
 
-/// What has changed since the last [`Replica::take_changes`].
+/// What has changed since the last [`SyncStore::take_changes`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Changes {
-    /// [`Replica::list_topics`] may return something new.
+    /// [`SyncStore::list_topics`] may return something new.
     pub has_new_interests: bool,
-    /// [`Replica::list_uploads`] may return something new.
+    /// [`SyncStore::list_uploads`] may return something new.
     pub has_new_uploads: bool,
-    /// [`Replica::list_unchecked_users`] may return something new.
+    /// [`SyncStore::list_unchecked_users`] may return something new.
     pub has_unchecked_grants: bool,
     /// Topics that gained events from a file or another device. Relays may lack those events.
     pub imported_topics: BTreeSet<Topic>,
@@ -116,7 +116,7 @@ pub struct UploadReport {
     pub refusal: Option<Refusal>,
 }
 
-/// A request for something that held events wait for. The replica repeats it with backoff.
+/// A request for something that held events wait for. The store repeats it with backoff.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Fetch events from relays.
@@ -125,14 +125,14 @@ pub enum Request {
         topic: Topic,
         /// The events.
         ids: Vec<EventId>,
-        /// The number of earlier requests, by which the holder is rotated.
+        /// The number of earlier requests, by which the replica is rotated.
         attempt: u32,
     },
     /// Ask the topic's other subscribers for keys or for events that relays lack.
     Broadcast {
         /// The topic.
         topic: Topic,
-        /// The input of their [`Replica::handle_broadcast`].
+        /// The input of their [`SyncStore::handle_broadcast`].
         payload: Bytes,
     },
 }
@@ -140,7 +140,7 @@ pub enum Request {
 /// How the lookup of a user's revocations has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupOutcome {
-    /// Two complete holders have answered, over paths without a common relay, and no holder is
+    /// Two complete replicas have answered, over paths without a common relay, and no replica is
     /// unreachable.
     Complete,
     /// The reachable relays could not provide that in time.
@@ -151,7 +151,7 @@ pub enum LookupOutcome {
 pub type LookupOutcomes = BTreeMap<UserId, LookupOutcome>;
 
 /// A device's events, as the sync protocol sees them.
-pub trait Replica {
+pub trait SyncStore {
     /// Returns the relay directory and the credential.
     fn get_network(&self) -> &Network;
 
@@ -168,7 +168,7 @@ pub trait Replica {
     fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error>;
 
     /// Records that relays have every event of a topic with [`TopicInterest::has_imports`].
-    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error>;
+    fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error>;
 
     /// Returns the epoch from which a topic with [`TopicInterest::has_imports`] may have imported
     /// messages.
@@ -186,8 +186,8 @@ pub trait Replica {
     /// Records how many messages each epoch had when a relay deleted them.
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error>;
 
-    /// Records that a complete holder, which has deleted events of their topic, lacks `ids`. Returns
-    /// true if that is new for any of them.
+    /// Records that a complete replica, which has deleted events of their topic, lacks `ids`.
+    /// Returns true if that is new for any of them.
     fn record_denied_events(&mut self, ids: &[ShortId]) -> bool;
 
     /// Returns those of `epochs` whose tombstones the device has yet to list.
@@ -235,12 +235,12 @@ pub trait Replica {
     /// draft or are being exported.
     fn take_groups_to_redial(&mut self) -> BTreeSet<Topic>;
 
-    /// Records whether two disjoint paths with complete holders have confirmed that the device has
+    /// Records whether two disjoint paths with complete replicas have confirmed that the device has
     /// the topic's control events and all messages that it may read. Unlike
-    /// [`Replica::set_control_synced`], no timeout replaces that.
+    /// [`SyncStore::set_control_synced`], no timeout replaces that.
     fn set_history_confirmed(&mut self, topic: Topic, is_confirmed: bool);
 
-    /// Returns the groups with drafts or a rotation that wait for [`Replica::set_sync_time`].
+    /// Returns the groups with drafts or a rotation that wait for [`SyncStore::set_sync_time`].
     fn get_groups_with_drafts(&self) -> &BTreeSet<Topic>;
 
     /// Lists the digest of each nonempty epoch, ascending. Digests cover events in every state.
@@ -292,7 +292,7 @@ pub trait Replica {
         Ok(false)
     }
 
-    /// Records that `relay`, a complete holder, lacks the chunks `ids`, whatever it has signed.
+    /// Records that `relay`, a complete replica, lacks the chunks `ids`, whatever it has signed.
     fn discard_lost_receipts(&mut self, _relay: RelayId, _ids: &[EventId]) -> Result<(), Error> {
         Ok(())
     }
@@ -303,7 +303,7 @@ pub trait Replica {
     /// Records receipts and refusals.
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error>;
 
-    /// Returns how much more connected time must pass before [`Replica::poll_requests`] has work,
+    /// Returns how much more connected time must pass before [`SyncStore::poll_requests`] has work,
     /// or `None` if nothing is missing. It does no I/O.
     fn get_request_delay(&self) -> Option<Duration>;
 
@@ -330,8 +330,8 @@ pub trait Replica {
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error>;
 }
 
-/// What a device needs, beyond [`Replica`], to synchronize with another.
-pub trait PeerReplica: Replica {
+/// What a device needs, beyond [`SyncStore`], to synchronize with another.
+pub trait PeerStore: SyncStore {
     /// Returns a number that changes whenever an event is settled. It does no I/O.
     fn get_revision(&self) -> u64;
 
@@ -345,7 +345,7 @@ pub trait PeerReplica: Replica {
         max_count: usize,
     ) -> Result<Vec<(Topic, EventId)>, Error>;
 
-    /// Like [`Replica::receive`], for events that relays may lack.
+    /// Like [`SyncStore::receive`], for events that relays may lack.
     fn receive_from_peer(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error>;
 
     /// Returns the inboxes of the devices that queued grants and links admit, by group.
@@ -354,6 +354,6 @@ pub trait PeerReplica: Replica {
     /// Makes all waiting drafts wait for new attempts to reach relays, before peers stand in for those.
     fn restart_all_redials(&mut self);
 
-    /// Like [`Replica::set_sync_time`], for all topics that are up to date with the peers.
+    /// Like [`SyncStore::set_sync_time`], for all topics that are up to date with the peers.
     fn set_peer_synced_topics(&mut self, topics: BTreeMap<Topic, SyncTime>);
 }

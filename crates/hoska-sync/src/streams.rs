@@ -1,14 +1,14 @@
 //! Cross-checks the live streams of the connections: each must name every event that any names.
 //!
 //! An event that is named and does not arrive is fetched. One that arrives and that a connection
-//! does not name may be missing at that connection's holders, so the topic is compared there.
+//! does not name may be missing at that connection's replicas, so the topic is compared there.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hoska_wire::{Envelope, ShortId, Topic};
 
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
@@ -141,7 +141,7 @@ impl Streams {
     /// returned at once, because they are rare and other events wait for them.
     pub fn take_missing_events(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         grace_period: Duration,
         now: Time,
     ) -> Result<Vec<Announcement>, Error> {
@@ -149,11 +149,11 @@ impl Streams {
         while let Some((_, overdue)) =
             self.open_announcements.pop_front_if(|(time, _)| *time <= now)
         {
-            missing.extend(self.remove_known(replica, overdue)?);
+            missing.extend(self.remove_known(store, overdue)?);
         }
         while let Some(announcement) = self.new_announcements.pop() {
-            if let Some(unknown) = self.remove_known(replica, announcement)? {
-                missing.extend((unknown.topic == replica.get_inbox()).then(|| unknown.clone()));
+            if let Some(unknown) = self.remove_known(store, announcement)? {
+                missing.extend((unknown.topic == store.get_inbox()).then(|| unknown.clone()));
                 self.announced_count += unknown.ids.len();
                 let overdue = Announcement { is_overdue: true, ..unknown };
                 self.open_announcements.push_back((now + grace_period, overdue));
@@ -184,11 +184,11 @@ impl Streams {
 
     fn remove_known(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         announcement: Announcement,
     ) -> Result<Option<Announcement>, Error> {
         self.announced_count -= announcement.ids.len();
-        let ids = replica.filter_unknown(announcement.ids)?;
+        let ids = store.filter_unknown(announcement.ids)?;
         Ok((!ids.is_empty()).then_some(Announcement { ids, ..announcement }))
     }
 }

@@ -148,7 +148,7 @@ impl QuerySink for (&mut Links, &Subscriptions, &mut BTreeMap<ConnectionId, Sess
             let subscriptions = vec![Subscription { handle, topic, wrap_hint }];
             link.send(&DeviceFrame::Subscribe { mode: session.mode, subscriptions });
         }
-        let holder = to_relay_prefix(&path.holder);
+        let replica = to_relay_prefix(&path.replica);
         let ranges =
             ranges.iter().map(|&(range, own)| (range, (own.count > 0).then_some(own))).collect();
         let known_version =
@@ -156,7 +156,7 @@ impl QuerySink for (&mut Links, &Subscriptions, &mut BTreeMap<ConnectionId, Sess
         link.send_request(|request_id| DeviceFrame::Compare {
             request_id,
             handle,
-            holder,
+            replica,
             known_version,
             ranges,
         })

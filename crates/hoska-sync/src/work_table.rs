@@ -479,7 +479,7 @@ impl<T: Clone> WorkTable<T> {
     /// Reacts to a refusal of `request` for overload, from its priority down to `last_priority`.
     /// Only a refusal that no other relay can have caused pauses the whole connection.
     pub fn pause(&mut self, request: &Request<T>, last_priority: Priority, end_time: Time) {
-        if request.path.holder == request.path.relay {
+        if request.path.replica == request.path.relay {
             self.window.record_congestion(request.snapshots[0]);
         }
         for priority in request.priority..=last_priority {

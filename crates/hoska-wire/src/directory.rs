@@ -29,9 +29,9 @@ pub struct RelayEntry {
     pub id: RelayId,
     /// `host:port`, for devices and other relays.
     pub address: String,
-    /// The failure domain. A topic's homes are in different zones where possible.
+    /// The failure domain. A topic's primary replicas are in different zones where possible.
     pub zone: String,
-    /// A draining relay is home to nothing and hands over what it stores.
+    /// A draining relay is primary replica to nothing and hands over what it stores.
     pub is_draining: bool,
 }
 

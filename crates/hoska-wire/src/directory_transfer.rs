@@ -48,7 +48,7 @@ pub enum Assembly {
 }
 
 impl SignedDirectory {
-    /// Returns the number of revocations, which is the first index that their holder lacks.
+    /// Returns the number of revocations, which is the first index that their replica lacks.
     pub fn count_revocations(&self) -> u32 {
         self.directory.revoked_credentials.len() as u32
     }

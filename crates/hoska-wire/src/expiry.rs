@@ -56,7 +56,7 @@ impl TombstoneRange {
         Some(Self { first, last_epoch: epochs.last()?.epoch })
     }
 
-    /// Returns false if no correct holder answers this range with `page`.
+    /// Returns false if no correct replica answers this range with `page`.
     pub fn is_valid_page(&self, page: &[Tombstone]) -> bool {
         page.len() <= MAX_LISTED_IDS
             && page.is_sorted_by(|left, right| left < right)

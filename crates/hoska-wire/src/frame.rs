@@ -57,7 +57,7 @@ pub enum DeviceFrame {
     },
     /// Ends subscriptions.
     Unsubscribe(Vec<Handle>),
-    /// Stores events of one topic, dependencies first. Each holder that is asked answers with a
+    /// Stores events of one topic, dependencies first. Each replica that is asked answers with a
     /// [`RelayFrame::Receipt`] for all of them or with [`RelayFrame::Refused`].
     Publish {
         /// Identifies the responses.
@@ -68,7 +68,7 @@ pub enum DeviceFrame {
         /// The edge may then answer [`Refusal::AlreadyStored`].
         is_repair: bool,
     },
-    /// Queries one holder of a topic.
+    /// Queries one replica of a topic.
     Query {
         /// Identifies the response.
         request_id: RequestId,
@@ -77,7 +77,7 @@ pub enum DeviceFrame {
         /// Selects the wraps in the answer.
         wrap_hint: WrapHint,
         /// The relay that answers.
-        holder: Holder,
+        replica: Replica,
         /// The query.
         query: Query,
     },
@@ -132,7 +132,7 @@ pub enum DeviceFrame {
         /// The subscription.
         handle: Handle,
         /// The relay that answers.
-        holder: RelayPrefix,
+        replica: RelayPrefix,
         /// The highest version of the subscription's checkpoints since its last gap, or 0. If that is
         /// current, the relay does not repeat the checkpoint.
         known_version: u32,
@@ -146,9 +146,9 @@ pub enum DeviceFrame {
     DirectoryRequest(u32),
     /// Like [`Self::Subscribe`], for all subscriptions of the connection.
     SetMode(SubscriptionMode),
-    /// Like [`Self::Publish`], for invitations to a group. The holders of that group store them and
-    /// give the receipts, so that its messages do not outlast the only way to find them. The holders
-    /// of the inbox get a copy.
+    /// Like [`Self::Publish`], for invitations to a group. The replicas of that group store them
+    /// and give the receipts, so that its messages do not outlast the only way to find them. The
+    /// replicas of the inbox get a copy.
     PublishInvitations {
         /// Identifies the responses.
         request_id: RequestId,
@@ -179,11 +179,11 @@ pub enum RelayFrame {
     Announce(Vec<(Handle, Vec<ShortId>)>),
     /// The relay has dropped frames of these subscriptions, so the device compares again.
     Skipped(Vec<Handle>),
-    /// One holder has synced every event of a publish, and their dependencies, to disk.
+    /// One replica has synced every event of a publish, and their dependencies, to disk.
     Receipt {
         /// The publish.
         request_id: RequestId,
-        /// The holder's statement.
+        /// The replica's statement.
         receipt: Receipt,
     },
     /// The response to a query.
@@ -191,15 +191,17 @@ pub enum RelayFrame {
         /// The query.
         request_id: RequestId,
         /// The relay that answered, or `None` if the query has named it.
-        holder: Option<RelayId>,
-        /// False if the holder is a stand-in or is catching up, so that it may lack saved events.
+        replica: Option<RelayId>,
+        /// False if the replica is a fallback replica or is catching up, so that it may lack saved
+        /// events.
         is_complete: bool,
-        /// Messages and chunks of lower epochs have expired, so the holder does not need them again.
-        horizon: Epoch,
+        /// Messages and chunks of lower epochs have expired, so the replica does not need them
+        /// again.
+        retention_watermark: Epoch,
         /// The result.
         answer: Answer,
     },
-    /// The edge or one holder did not perform a request.
+    /// The edge or one replica did not perform a request.
     Refused {
         /// The request.
         request_id: RequestId,
@@ -225,13 +227,13 @@ pub enum RelayFrame {
     DirectoryRequest(u32),
     /// Like [`Self::Heartbeat`], and the next one follows after the idle interval.
     Idle,
-    /// Holders store other events than those that the subscription has named. The device compares
+    /// Replicas store other events than those that the subscription has named. The device compares
     /// with each version that is new to it.
-    Checkpoint {
+    DigestChanged {
         /// The subscription.
         handle: Handle,
-        /// All sets of holders that agree, by ascending version.
-        versions: Vec<HolderVersion>,
+        /// All sets of replicas that agree, by ascending version.
+        versions: Vec<ReplicaVersion>,
     },
     /// How much of an upload the relay has.
     Uploaded {
@@ -264,13 +266,13 @@ pub enum RelayFrame {
     Echo(u32),
 }
 
-/// Holders that store the same events of a topic.
+/// Replicas that store the same events of a topic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HolderVersion {
+pub struct ReplicaVersion {
     /// Constant for as long as they store exactly the events that the subscription names.
     pub version: u32,
-    /// The holders.
-    pub holders: Vec<RelayPrefix>,
+    /// The replicas.
+    pub replicas: Vec<RelayPrefix>,
 }
 
 /// What a subscription receives.
@@ -295,10 +297,10 @@ pub struct Subscription {
 
 /// Selects the relay that answers a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Holder {
-    /// The edge chooses, and prefers a complete home.
+pub enum Replica {
+    /// The edge chooses, and prefers a complete primary replica.
     Any,
-    /// The edge chooses any holder but this one, so that its answer can be cross-checked.
+    /// The edge chooses any replica but this one, so that its answer can be cross-checked.
     Except(RelayId),
     /// This relay, as positions in an arrival order require.
     Exactly(RelayId),
@@ -307,7 +309,7 @@ pub enum Holder {
 /// The reason why a relay did not perform a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The holder lacks events that the published ones depend on.
+    /// The replica lacks events that the published ones depend on.
     #[error("relay lacks {} dependencies of the event", .0.len())]
     MissingDependencies(Vec<EventId>),
     /// A queue or rate quota is exhausted.
@@ -322,8 +324,8 @@ pub enum Refusal {
         /// The delay before a retry.
         retry_after_ms: u32,
     },
-    /// The edge cannot reach a suitable holder, or is shutting down.
-    #[error("no holder of the topic is reachable; retry after {retry_after_ms} ms")]
+    /// The edge cannot reach a suitable replica, or is shutting down.
+    #[error("no replica of the topic is reachable; retry after {retry_after_ms} ms")]
     Unavailable {
         /// The delay before a retry.
         retry_after_ms: u32,
@@ -334,8 +336,8 @@ pub enum Refusal {
     /// The request is malformed; repeating it cannot succeed.
     #[error("relay refused an invalid request: {0:?}")]
     Invalid(String),
-    /// The holder that lacks these events of a repair is full, and two others store them. Further
-    /// copies would only fill stand-ins, so the device publishes the rest without them.
+    /// The replica that lacks these events of a repair is full, and two others store them. Further
+    /// copies would only fill fallback replicas, so the device publishes the rest without them.
     #[error("relay storage is full; {} events of the repair are stored already", .0.len())]
     AlreadyStored(Vec<EventId>),
 }

@@ -132,7 +132,7 @@ impl EventId {
         ShortId(std::array::from_fn(|index| self.0[index]))
     }
 
-    /// Returns the ID that a holder lists in place of this one while its copy is damaged.
+    /// Returns the ID that a replica lists in place of this one while its copy is damaged.
     pub fn to_placeholder(&self) -> Self {
         Self(self.0.map(|byte| !byte))
     }

@@ -1,4 +1,4 @@
-//! Stateless queries with which a device brings one topic up to date from one holder.
+//! Stateless queries with which a device brings one topic up to date from one replica.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::id::ShortId;
 pub const MAX_COMPARE_RANGES: usize = 256;
 /// The most IDs in one [`Query::Fetch`], and the most entries in the answer to a list.
 pub const MAX_LISTED_IDS: usize = 4096;
-/// The largest `max_bytes` that a holder honors. A page always has room for one envelope.
+/// The largest `max_bytes` that a replica honors. A page always has room for one envelope.
 pub const MAX_PAGE_BYTES: u32 = 512 << 10;
 
 /// The events of one class in the epochs `first..=last`.
@@ -29,20 +29,20 @@ pub struct Range {
 /// A request about one topic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// Compares the requester's fingerprints with the holder's.
+    /// Compares the requester's fingerprints with the replica's.
     Compare(Vec<(Range, Fingerprint)>),
-    /// Reads envelopes by ascending epoch, and within an epoch in the holder's arrival order.
+    /// Reads envelopes by ascending epoch, and within an epoch in the replica's arrival order.
     Read {
         /// The events to read.
         range: Range,
-        /// The number of events of the epoch `range.first` to omit. Only valid at one holder.
+        /// The number of events of the epoch `range.first` to omit. Only valid at one replica.
         skip: u64,
         /// The position in the epoch `range.last` before which to stop. A subscriber gets later events live.
         end: Option<u64>,
         /// The size of the page.
         max_bytes: u32,
     },
-    /// Lists the IDs of one epoch in the holder's arrival order.
+    /// Lists the IDs of one epoch in the replica's arrival order.
     List {
         /// The class.
         class: Class,
@@ -69,26 +69,26 @@ pub enum Query {
     ListTombstones(TombstoneRange),
 }
 
-/// How a holder's events in one range differ from the requester's.
+/// How a replica's events in one range differ from the requester's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Difference {
     /// Both have the same events.
     Equal,
-    /// The requester has exactly the events that precede this position in the holder's order, so
+    /// The requester has exactly the events that precede this position in the replica's order, so
     /// [`Query::Read`] from here returns what it lacks.
     Behind {
         /// The first epoch with an event that the requester lacks.
         epoch: Epoch,
         /// The number of events in that epoch that the requester has.
         skip: u64,
-        /// The holder's highest epoch in the range that has an event.
+        /// The replica's highest epoch in the range that has an event.
         last_epoch: Epoch,
-        /// The number of the holder's events in `last_epoch`.
+        /// The number of the replica's events in `last_epoch`.
         last_count: u64,
-        /// The holder's events in the whole range.
+        /// The replica's events in the whole range.
         fingerprint: Fingerprint,
     },
-    /// The holder's fingerprints of ascending subranges. It has no event outside them. The
+    /// The replica's fingerprints of ascending subranges. It has no event outside them. The
     /// requester compares a subrange that differs again, or lists it if it is a single epoch.
     Diverged(Vec<(Range, Fingerprint)>),
 }
@@ -114,7 +114,7 @@ pub enum Answer {
     },
     /// One page.
     Fetch {
-        /// The envelopes that the holder has among the first `searched_count` IDs.
+        /// The envelopes that the replica has among the first `searched_count` IDs.
         envelopes: EnvelopeBatch,
         /// The number of IDs that were looked up before the page was full.
         searched_count: u32,

@@ -21,11 +21,11 @@ pub fn sum_digests(digests: &[(Epoch, Digest)]) -> Digest {
     digests.iter().map(|(_, digest)| *digest).sum()
 }
 
-/// Computes how the holder's events in `range` differ from the requester's.
+/// Computes how the replica's events in `range` differ from the requester's.
 ///
-/// `digests` are the holder's nonempty epochs of `range.class`, ascending; those outside `range`
+/// `digests` are the replica's nonempty epochs of `range.class`, ascending; those outside `range`
 /// are ignored. `sum_prefix(epoch, count)` returns the digest of the first `count` events of
-/// `epoch` in the holder's order, where `count` is neither zero nor the whole epoch.
+/// `epoch` in the replica's order, where `count` is neither zero nor the whole epoch.
 pub fn compare_range<E>(
     range: Range,
     requester: Fingerprint,
@@ -37,7 +37,7 @@ pub fn compare_range<E>(
     if total.to_fingerprint() == requester {
         return Ok(Difference::Equal);
     }
-    // A requester that is only behind has the holder's first `requester.count` events.
+    // A requester that is only behind has the replica's first `requester.count` events.
     let mut prefix = Digest::default();
     let boundary = digests.iter().find(|(_, digest)| {
         let is_boundary = digest.count > requester.count - prefix.count;
@@ -90,11 +90,11 @@ mod tests {
         indexes.map(|index| EventId(*blake3::hash(&index.to_be_bytes()).as_bytes())).sum()
     }
 
-    fn compare(range: Range, requester: Digest, holder_epoch_count: Epoch) -> Difference {
+    fn compare(range: Range, requester: Digest, replica_epoch_count: Epoch) -> Difference {
         let sum_prefix = |epoch: Epoch, count| {
             sum_events((u64::from(epoch - 1) * EVENTS_PER_EPOCH..).take(count as usize))
         };
-        let digests: Vec<_> = (1..=holder_epoch_count)
+        let digests: Vec<_> = (1..=replica_epoch_count)
             .map(|epoch| (epoch, sum_prefix(epoch, EVENTS_PER_EPOCH)))
             .collect();
         let Ok(difference) = compare_range(range, requester.to_fingerprint(), &digests, |e, n| {
@@ -137,7 +137,7 @@ mod tests {
     }
 
     #[test]
-    fn empty_holder_and_inverted_range_have_no_subranges() {
+    fn empty_replica_and_inverted_range_have_no_subranges() {
         assert_eq!(compare(ALL, sum_events(0..3), 0), Difference::Diverged(Vec::new()));
         let inverted = Range { first: 5, last: 2, ..ALL };
         assert_eq!(compare(inverted, sum_events(0..3), 9), Difference::Diverged(Vec::new()));

@@ -74,7 +74,7 @@ impl DeviceCheck<'_> {
                     let description = format_args!(
                         "applied change {index} at {time:.1} s; due at {due_time:.1} s"
                     );
-                    self.add_violation(Promise::TenSeconds, description);
+                    self.add_violation(Promise::DeliveryDeadline, description);
                 }
             }
         }
@@ -153,7 +153,7 @@ impl DeviceCheck<'_> {
                 let origin = schedule.describe_send(index);
                 let description =
                     format_args!("applied {origin} at {time:.1} s; due at {due_time:.1} s");
-                self.add_violation(Promise::TenSeconds, description);
+                self.add_violation(Promise::DeliveryDeadline, description);
             }
             Some(_) => {}
         }

@@ -357,11 +357,11 @@ fn what_the_sender_had_applied_decides_who_may_read() {
 #[test]
 fn late_message_is_a_violation_unless_an_outage_explains_it() {
     let delay = |entry: &mut FeedRecord| entry.time += 11 * SECOND;
-    edit_delivery("", delay).assert_violations(&[Promise::TenSeconds]);
+    edit_delivery("", delay).assert_violations(&[Promise::DeliveryDeadline]);
     let outage = "{at_s=0, duration_s=5, action='disconnect_devices', share=1}";
     edit_delivery(outage, delay).assert_violations(&[]);
     edit_delivery(outage, |entry| entry.time += 16 * SECOND)
-        .assert_violations(&[Promise::TenSeconds]);
+        .assert_violations(&[Promise::DeliveryDeadline]);
 }
 
 #[test]
@@ -380,7 +380,7 @@ fn deadline_is_extended_by_the_link_time_in_either_direction_and_no_more() {
         run.set_first_latency(33 * SECOND);
         run.assert_violations(&[]);
         run.set_first_latency(35 * SECOND);
-        run.assert_violations(&[Promise::TenSeconds]);
+        run.assert_violations(&[Promise::DeliveryDeadline]);
     }
 }
 
@@ -395,13 +395,15 @@ fn downtime_of_a_link_pauses_the_deadline_and_the_latency() {
     run.assert_violations(&[]);
     assert_eq!(run.check().sum_latencies().get_quantile(1.0), 9e6);
     run.set_first_latency(43 * SECOND);
-    run.assert_violations(&[Promise::TenSeconds]);
+    run.assert_violations(&[Promise::DeliveryDeadline]);
 }
 
 #[test]
 fn outage_of_the_sender_extends_the_deadline_only_until_the_message_is_saved() {
     for kind in [OutageKind::Disconnect, OutageKind::NoSignal] {
-        for (save_delay, expected) in [(21 * SECOND, &[][..]), (LATENCY, &[Promise::TenSeconds])] {
+        for (save_delay, expected) in
+            [(21 * SECOND, &[][..]), (LATENCY, &[Promise::DeliveryDeadline])]
+        {
             let mut run = Run::build("");
             run.interrupt_first_sender(Outage { interval: SECOND..20 * SECOND, kind }, save_delay);
             run.set_first_latency(22 * SECOND);
@@ -413,7 +415,9 @@ fn outage_of_the_sender_extends_the_deadline_only_until_the_message_is_saved() {
 #[test]
 fn saved_draft_is_due_before_the_other_drafts_are_uploaded() {
     let links = "links=[{name='', share=1, round_trip_ms=1, up_kbit_s=1, down_kbit_s=1e8}]";
-    for (save_delay, expected) in [(40 * SECOND, &[][..]), (15 * SECOND, &[Promise::TenSeconds])] {
+    for (save_delay, expected) in
+        [(40 * SECOND, &[][..]), (15 * SECOND, &[Promise::DeliveryDeadline])]
+    {
         let mut run = Run::build_with("", &[links]);
         let outage = Outage { interval: -SECOND..SECOND, kind: OutageKind::Disconnect };
         run.interrupt_first_sender(outage, save_delay);
@@ -500,17 +504,17 @@ fn change_without_an_event_needs_an_explicit_error() {
         entries.retain(|entry| !matches!(entry, Entry::Changed { change: 0, .. }))
     });
     assert!(run.check().violations.contains_key(&Promise::RefuseNeverLose));
-    for (change, is_excused) in [(None, false), (Some(1), false), (Some(0), true)] {
+    for (change, is_exempt) in [(None, false), (Some(1), false), (Some(0), true)] {
         run.edit_entries(actor, |entries| {
             entries.push(Entry::OperationFailed { change, error: String::new() })
         });
-        assert_eq!(run.check().violations.contains_key(&Promise::RefuseNeverLose), !is_excused);
+        assert_eq!(run.check().violations.contains_key(&Promise::RefuseNeverLose), !is_exempt);
     }
 }
 
 #[test]
 fn late_membership_change_is_a_violation() {
-    for (delay, expected) in [(9 * SECOND, &[][..]), (11 * SECOND, &[Promise::TenSeconds])] {
+    for (delay, expected) in [(9 * SECOND, &[][..]), (11 * SECOND, &[Promise::DeliveryDeadline])] {
         let mut run = Run::build("");
         run.edit_entries(run.find_delivery().0, |entries| {
             let changes = iter_feed(entries).filter(|entry| entry.kind == EventKind::Membership);

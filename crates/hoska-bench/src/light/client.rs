@@ -183,7 +183,8 @@ impl Client {
             self.shared.lock_measurements().add_violation(promise, describe);
         };
         let Some((index, ordinal)) = self.shared.workload.verify_message(envelope) else {
-            // A home that missed the keys before the run pushes them when it has copied them.
+            // A primary replica that missed the keys before the run pushes them when it has copied
+            // them.
             let is_control =
                 |group: &GroupIndex| self.shared.workload.is_control_event(*group, envelope);
             if !self.arrivals.keys().any(is_control) {

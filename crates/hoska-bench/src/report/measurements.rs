@@ -21,7 +21,7 @@ pub enum Promise {
     Held,
     AtMostOnce,
     Removal,
-    TenSeconds,
+    DeliveryDeadline,
     RefuseNeverLose,
     Convergence,
     /// Devices keep running, and show only what was sent.

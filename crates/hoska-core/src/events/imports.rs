@@ -111,7 +111,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the number of held events of each topic that the device only carries.
-    pub fn list_carried_counts(&self) -> Result<BTreeMap<Topic, u64>, Error> {
+    pub fn list_forwarded_counts(&self) -> Result<BTreeMap<Topic, u64>, Error> {
         let mut counts = self.gate.list_held_counts()?;
         if !counts.is_empty() {
             let own_topics = self.list_own_topics()?;

@@ -5,7 +5,7 @@ use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::events::records::Annotation;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
@@ -31,7 +31,7 @@ impl Transaction<'_> {
             Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
         };
         let is_linked = self.memory.contact.is_some();
-        let link = Condition { id: EventId(inbox.0), facet: Facet::LINK };
+        let link = Condition { id: EventId(inbox.0), condition_kind: ConditionKind::LINK };
         match notice {
             Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
             Notice::Link { contact, .. } if is_linked => {

@@ -5,13 +5,16 @@ use hoska_group::{EXTENSION_LEVEL, Group, Rejection};
 use hoska_wire::{Class, EventId, Topic};
 
 use crate::events::records::parse_envelope;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 impl Transaction<'_> {
     /// Holds an event that only a later release understands.
     pub(crate) fn hold_for_upgrade(&mut self, candidate: Candidate) -> Result<(), Error> {
-        let condition = Condition { id: EventId(candidate.event().topic.0), facet: Facet::UPGRADE };
+        let condition = Condition {
+            id: EventId(candidate.event().topic.0),
+            condition_kind: ConditionKind::UPGRADE,
+        };
         Ok(self.gate.hold(candidate, condition)?)
     }
 
@@ -26,7 +29,7 @@ impl Transaction<'_> {
         self.gate.execute("UPDATE extension_level SET level = ?", [EXTENSION_LEVEL])?;
         self.recount_unread_messages()?;
         self.request_migrated_threads()?;
-        self.gate.satisfy_facet(Facet::UPGRADE)?;
+        self.gate.satisfy_condition_kind(ConditionKind::UPGRADE)?;
         // Format version 1 rejected an unknown operation as malformed, and all that followed it.
         if level == Some(0) {
             let (rejected, reason) = (self.gate.list_rejected()?, Rejection::Malformed.to_string());
@@ -36,7 +39,7 @@ impl Transaction<'_> {
                 }
             }
         }
-        self.changed_groups.extend(self.list_standings()?.into_iter().map(|(topic, _)| topic));
+        self.changed_groups.extend(self.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
         Ok(())
     }
 
@@ -71,7 +74,7 @@ impl Transaction<'_> {
             self.gate.reopen(
                 entry,
                 topic,
-                Condition { id: EventId(topic.0), facet: Facet::UPGRADE },
+                Condition { id: EventId(topic.0), condition_kind: ConditionKind::UPGRADE },
             )?;
             if envelope.is_pruned() {
                 self.gate.discard_held(id)?;

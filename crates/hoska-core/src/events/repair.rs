@@ -9,7 +9,7 @@ use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use crate::groups::key_requests::BROADCAST_ATTEMPT_COUNT;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_sync::store::Request;
 
@@ -126,7 +126,7 @@ impl Transaction<'_> {
     /// Returns the epoch of `root` if it is an expired control event that is first requested again.
     fn find_returning_epoch(&self, root: &Root) -> Result<Option<Epoch>, Error> {
         if root.request_count > 0
-            || root.condition.facet != Condition::SETTLED
+            || root.condition.condition_kind != Condition::SETTLED
             || self.gate.get_counts().expired == 0
         {
             return Ok(None);
@@ -321,12 +321,16 @@ impl Transaction<'_> {
 
     /// Returns how to request `root`, or postpones it.
     fn classify_root(&mut self, root: &Root) -> Result<Option<RequestKind>, Error> {
-        let delay = match root.condition.facet {
+        let delay = match root.condition.condition_kind {
             Condition::SETTLED => return Ok(Some(RequestKind::LostEvents)),
-            Facet::CONTROL_KEY | Facet::SECRET if self.is_subscribed(root.topic)? => {
+            ConditionKind::CONTROL_KEY | ConditionKind::SECRET
+                if self.is_subscribed(root.topic)? =>
+            {
                 if self.memory.synced_topics.contains(&root.topic) {
                     // Nothing has authenticated this key event, so it may be forged.
-                    if root.is_dormant && root.condition.facet == Facet::CONTROL_KEY {
+                    if root.is_dormant
+                        && root.condition.condition_kind == ConditionKind::CONTROL_KEY
+                    {
                         self.gate.postpone(root, UNANSWERABLE_DELAY)?;
                     }
                     return Ok(Some(RequestKind::Keys));

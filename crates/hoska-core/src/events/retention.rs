@@ -92,7 +92,7 @@ impl Transaction<'_> {
     }
 
     /// Returns true if relays have deleted any of `chunk_ids`. A tombstone does not show that, because
-    /// a member may have uploaded the chunk again, so a holder must also have denied having it.
+    /// a member may have uploaded the chunk again, so a replica must also have denied having it.
     pub fn has_expired_chunk(
         &mut self,
         topic: Topic,

@@ -7,7 +7,7 @@ use hoska_wire::{EventId, Topic};
 use crate::Engine;
 use crate::outbox::operation_states::{IS_UNSAVED, QUEUED};
 use crate::paging::check_limit;
-use crate::transaction::Facet;
+use crate::transaction::ConditionKind;
 use hoska_base::Error;
 use hoska_base::model::{EventState, Missing, MissingReason, Status};
 
@@ -35,9 +35,9 @@ impl Engine {
              + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
              + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"
         );
-        let (carried_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
+        let (forwarded_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
             Ok((
-                transaction.list_carried_counts()?,
+                transaction.list_forwarded_counts()?,
                 transaction.count_unsaved_imports(None)?,
                 transaction.count_saved_imports()?,
             ))
@@ -52,7 +52,7 @@ impl Engine {
             pending: counts.pending,
             unsaved: self.connection.prepare_cached(query)?.query_row([], |row| row.get(0))?,
             sequence: counts.last_sequence,
-            carried: carried_counts.values().sum(),
+            carried: forwarded_counts.values().sum(),
             unsaved_imports,
             saved_imports,
             is_storage_full: self.reserve.is_full(&self.connection)?,
@@ -81,10 +81,10 @@ impl Engine {
         let missing = roots.into_iter().map(|(root, waiting_count)| Missing {
             event_id: root.condition.id,
             group_id: root.topic,
-            reason: match root.condition.facet {
+            reason: match root.condition.condition_kind {
                 Condition::SETTLED => MissingReason::Event,
-                Facet::LINK => MissingReason::Link,
-                Facet::UPGRADE => MissingReason::Upgrade,
+                ConditionKind::LINK => MissingReason::Link,
+                ConditionKind::UPGRADE => MissingReason::Upgrade,
                 _ => MissingReason::Key,
             },
             waiting_count,

@@ -2,7 +2,7 @@
 //!
 //! A grant among them stands only if relays had it. So until the group is synced, the device acts
 //! towards relays as if it lacked these events: it downloads those that they have, and uploads none.
-//! A creator learns in the same way whether a courier has saved its exported revocation.
+//! A creator learns in the same way whether a forwarding device has saved its exported revocation.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -9,7 +9,7 @@ use hoska_group::{
 };
 use hoska_wire::{Envelope, EventId, Topic};
 
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// A group keeps this many of the newest announcements by live devices, and as many by others.
@@ -222,7 +222,9 @@ impl Transaction<'_> {
         if announcements.is_empty() {
             return Ok(unopened);
         }
-        let key_ids = BTreeSet::from_iter(self.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?);
+        let key_ids = BTreeSet::from_iter(
+            self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?,
+        );
         for announcement in announcements.into_iter().filter(|it| it.kind != UNCHECKED_GRANT) {
             if key_ids.contains(&announcement.id)
                 || (self.gate.get_state(announcement.id)? == Some(State::Expired)

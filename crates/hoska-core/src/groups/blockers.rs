@@ -21,7 +21,8 @@ pub enum Blocker {
     Dropped = 0,
     /// The group has an event of a later release, which may exclude someone.
     Unsupported = 1,
-    /// The group has not admitted this device, or not since a reset has revived it. It is not stored.
+    /// The group has not admitted this device, or not since a reset has reactivated it. It is not
+    /// stored.
     Pending = 2,
     /// A member has announced a removal or leave that this device cannot open. It is not stored.
     UnopenedExclusion = 3,

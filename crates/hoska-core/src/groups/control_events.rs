@@ -7,7 +7,7 @@ use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejec
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
 use crate::events::records::Annotation;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 impl Transaction<'_> {
@@ -20,8 +20,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         self.recheck_announced_key(envelope.topic(), envelope.id())?;
         let Some(control_key) = self.find_control_key(envelope)? else {
-            let condition = Condition { id: envelope.id(), facet: Facet::CONTROL_KEY };
-            self.recheck_revival(envelope.topic())?;
+            let condition =
+                Condition { id: envelope.id(), condition_kind: ConditionKind::CONTROL_KEY };
+            self.recheck_reactivation(envelope.topic())?;
             return Ok(self.gate.hold(candidate, condition)?);
         };
         let event = match ControlEvent::open(envelope, &control_key) {
@@ -104,7 +105,7 @@ impl Transaction<'_> {
         self.close_invitations(id)?;
         self.clear_blockers(topic, id)?;
         if self.is_pending_in(topic)? {
-            self.recheck_revival(topic)?;
+            self.recheck_reactivation(topic)?;
         }
         if event.is_grant() || id.0 == topic.0 {
             self.track_unconfirmed_grant(topic, id)?;

@@ -9,7 +9,7 @@ use hoska_group::{
 };
 use hoska_wire::{EventId, Topic};
 
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// A device with relays sends notices after this many unanswered broadcasts.
@@ -35,7 +35,7 @@ impl Transaction<'_> {
         for announcement in self.list_blocking_announcements(topic)? {
             let request_count = self.gate.query_optional(
                 "SELECT request_count FROM gate_conditions WHERE id = ? AND facet = ?",
-                (announcement.id.0, Facet::CONTROL_KEY),
+                (announcement.id.0, ConditionKind::CONTROL_KEY),
                 |row| row.get::<_, u32>(0),
             )?;
             if announcements.len() < MAX_REQUESTED_IDS
@@ -104,7 +104,7 @@ impl Transaction<'_> {
         let delete =
             "DELETE FROM key_requests WHERE rowid <= (SELECT max(rowid) FROM key_requests) - ?";
         self.gate.execute(delete, [MAX_STORED_KEY_COUNT])?;
-        self.find_standing(topic)?.map_or(Ok(()), |_| self.schedule_key_answers(topic))
+        self.find_epoch_range(topic)?.map_or(Ok(()), |_| self.schedule_key_answers(topic))
     }
 
     /// Schedules the stored requests that a change of `group` has made answerable.

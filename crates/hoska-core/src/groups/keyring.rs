@@ -8,7 +8,7 @@ use hoska_group::{ContentKey, ControlKey, KeyView, Secret, SharedKey};
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
 
 use crate::events::records::Annotation;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_store::decode;
 
@@ -151,9 +151,9 @@ impl Transaction<'_> {
 
     fn add_key(&mut self, id: EventId, kind: u8, key: &[u8; 32]) -> Result<(), Error> {
         if self.insert_key(id, kind, key)? {
-            self.gate.satisfy(Condition { id, facet: Facet::CONTROL_KEY })?;
+            self.gate.satisfy(Condition { id, condition_kind: ConditionKind::CONTROL_KEY })?;
             if kind != CANDIDATE_CONTROL_KEY {
-                self.gate.satisfy(Condition { id, facet: Facet::SECRET })?;
+                self.gate.satisfy(Condition { id, condition_kind: ConditionKind::SECRET })?;
             }
         }
         Ok(())

@@ -40,7 +40,7 @@ impl Engine {
     pub fn list_groups(&mut self) -> Result<Vec<GroupSummary>, Error> {
         self.transact(|transaction| {
             let mut summaries = Vec::new();
-            for (topic, _) in transaction.list_standings()? {
+            for (topic, _) in transaction.list_epoch_ranges()? {
                 if !transaction.is_deleted_group(topic)? {
                     summaries.push(transaction.get_summary(topic)?);
                 }
@@ -85,7 +85,11 @@ impl Engine {
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
-                members_with_absence: group.list_absences().iter().map(|it| it.user).collect(),
+                members_with_absence: group
+                    .list_membership_gaps()
+                    .iter()
+                    .map(|it| it.user)
+                    .collect(),
                 queued_changes: transaction.describe_queued_changes(group_id)?,
                 queued_rename: transaction.describe_queued_rename(group_id)?,
                 blocked_by: blocked_by.into_iter().collect(),

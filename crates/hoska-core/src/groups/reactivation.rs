@@ -1,12 +1,13 @@
-//! A device that a reset revives has missed every key since its exclusion, so its view can have members
-//! who were removed since. It stays pending until another device of the group has admitted it again.
+//! A device that a reset reactivates has missed every key since its exclusion, so its view can have
+//! members who were removed since. It stays pending until another device of the group has admitted
+//! it again.
 
 use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
 use hoska_wire::{EventId, Topic, codec};
 
 use crate::events::damage::parse_intact;
 use crate::rows::query_decoded;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_store::decode;
 
@@ -72,7 +73,7 @@ impl Transaction<'_> {
     /// a valid event, so nobody can make another key count as such a copy.
     pub fn list_unopened_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
         let mut unopened = Vec::new();
-        for id in self.gate.list_facet_roots(group.id(), Facet::CONTROL_KEY)? {
+        for id in self.gate.list_condition_kind_roots(group.id(), ConditionKind::CONTROL_KEY)? {
             unopened.push((id, self.find_key_digests(id)?));
         }
         for id in group.list_keys().into_iter().rev() {
@@ -98,7 +99,10 @@ impl Transaction<'_> {
 
     /// If a reset has excluded this device, sends the control keys of the heads of `group` to the former
     /// devices of the group that the reset keeps. No other device may be able to open their exclusion.
-    pub(crate) fn share_keys_with_revived_siblings(&mut self, group: &Group) -> Result<(), Error> {
+    pub(crate) fn share_keys_with_reactivated_siblings(
+        &mut self,
+        group: &Group,
+    ) -> Result<(), Error> {
         let signer = self.get_signer()?;
         let log = &signer.contact.log;
         if !self.memory.is_revoked()
@@ -130,7 +134,7 @@ impl Transaction<'_> {
     }
 
     /// Evaluates the standing in `topic` again after a key that [`Self::has_stale_view`] may count.
-    pub(crate) fn recheck_revival(&mut self, topic: Topic) -> Result<(), Error> {
+    pub(crate) fn recheck_reactivation(&mut self, topic: Topic) -> Result<(), Error> {
         if self.gate.has_row("SELECT 1 FROM excluding_logs", [])? {
             self.changed_groups.insert(topic);
         }

@@ -189,7 +189,7 @@ impl Transaction<'_> {
     /// it. Its sender may know no later member.
     pub fn forward_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let (own_user, notice) = (self.get_user_id()?, Notice::UserLog(log.clone()));
-        for (topic, standing) in self.list_standings()? {
+        for (topic, standing) in self.list_epoch_ranges()? {
             let group = if standing.last_epoch.is_some() { self.find_group(topic)? } else { None };
             let Some(group) = group.filter(|group| group.lacks_log_entries(log)) else { continue };
             for entry in group.list_introducers() {

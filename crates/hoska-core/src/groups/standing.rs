@@ -8,8 +8,8 @@ use hoska_gate::Condition;
 use hoska_group::{Contact, Group, LogError, UserLog};
 use hoska_wire::{EventId, Topic};
 
-use crate::groups::state::Standing;
-use crate::transaction::{Facet, Transaction};
+use crate::groups::state::EpochRange;
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_base::model::Membership;
 
@@ -25,11 +25,11 @@ impl Transaction<'_> {
         while let Some(topic) = self.changed_groups.pop_first() {
             let Some(group) = self.find_group(topic)? else { continue };
             group.list_revoking_logs().iter().try_for_each(|log| self.record_revocations(log))?;
-            let is_new = self.find_standing(topic)?.is_none();
+            let is_new = self.find_epoch_range(topic)?.is_none();
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
             self.resolve_acknowledgments(topic)?;
-            if is_new && self.find_standing(topic)?.is_some() {
+            if is_new && self.find_epoch_range(topic)?.is_some() {
                 self.list_notices(topic)?
                     .iter()
                     .try_for_each(|notice| self.read_group_notice(notice))?;
@@ -44,12 +44,12 @@ impl Transaction<'_> {
         self.share_labels(|_| true)?;
         self.start_sibling_inbox_read()?;
         let inbox = EventId(self.memory.get_inbox().0);
-        self.gate.satisfy(Condition { id: inbox, facet: Facet::LINK })?;
+        self.gate.satisfy(Condition { id: inbox, condition_kind: ConditionKind::LINK })?;
         let query = "SELECT DISTINCT topic FROM control_events";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
             self.changed_groups.insert(topic);
             for id in self.find_group(topic)?.iter().flat_map(|group| group.list_keys()) {
-                self.gate.satisfy(Condition { id, facet: Facet::SECRET })?;
+                self.gate.satisfy(Condition { id, condition_kind: ConditionKind::SECRET })?;
             }
         }
         Ok(())
@@ -89,7 +89,7 @@ impl Transaction<'_> {
             let own_device = self.memory.secrets.id();
             if merged.is_live(own_device) != previous.log.is_live(own_device) {
                 self.changed_groups
-                    .extend(self.list_standings()?.into_iter().map(|(topic, _)| topic));
+                    .extend(self.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
             }
             if merged.is_live(own_device) && merged.has_revocation_outside(Some(&previous.log)) {
                 // The sibling that revoked may never reach a relay.
@@ -116,7 +116,7 @@ impl Transaction<'_> {
             self.merge_own_log(&log)?;
         }
         self.apply_announcements(group)?;
-        let stored = self.find_standing(topic)?;
+        let stored = self.find_epoch_range(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
         let is_live = (group.is_live(author) || self.can_readmit_itself(group, author)?)
             && self.get_signer()?.contact.log.is_live(author.device)
@@ -124,9 +124,9 @@ impl Transaction<'_> {
         let last_epoch = (!is_live).then(|| {
             group.list_heads().into_iter().filter_map(|id| group.get_epoch(id)).max().unwrap_or(0)
         });
-        let standing = Standing { first_epoch, last_epoch };
+        let standing = EpochRange { first_epoch, last_epoch };
         if stored != Some(standing) {
-            self.store_standing(group, standing)?;
+            self.store_epoch_range(group, standing)?;
             if is_live {
                 self.gate.resume_requests(topic)?;
             }
@@ -155,9 +155,9 @@ impl Transaction<'_> {
                 self.delegate_log_delivery(topic)?;
                 self.notify_after_exclusion(group)?;
             }
-            self.share_keys_with_revived_siblings(group)?;
+            self.share_keys_with_reactivated_siblings(group)?;
         }
-        // A revived device can have drafts, which wait for its admission.
+        // A reactivated device can have drafts, which wait for its admission.
         if let Some(cause) = self.find_send_refusal(topic)?
             && (!self.is_pending_in(topic)? || self.is_closed(topic)?)
         {
@@ -188,7 +188,7 @@ impl Transaction<'_> {
             ROTATION_DELAY
         } else if self.lacks_member_revocation(group)?
             || group.has_unopened_exclusion()
-            || group.has_due_absences(self.get_user_id()?)
+            || group.has_due_membership_gaps(self.get_user_id()?)
         {
             // The shortest delay is kept, so a rank that each change drew again would approach 0.
             let own = self.get_signer()?.as_local().to_author();

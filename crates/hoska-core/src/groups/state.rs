@@ -15,7 +15,7 @@ use hoska_store::decode;
 
 /// The epochs of a group that concern this device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Standing {
+pub struct EpochRange {
     /// The user is entitled to no earlier key.
     pub first_epoch: Epoch,
     /// The epoch in which this device stopped being live, if it has.
@@ -37,40 +37,43 @@ impl Transaction<'_> {
 
     /// Returns a group in which the user has or had a grant. No other group is ever shown.
     pub fn get_joined_group(&mut self, topic: Topic) -> Result<Arc<Group>, Error> {
-        let group = match self.find_standing(topic)? {
+        let group = match self.find_epoch_range(topic)? {
             Some(_) => self.find_group(topic)?,
             None => None,
         };
         group.ok_or_else(|| Error::from_unknown_id("group", topic))
     }
 
-    pub fn find_standing(&self, topic: Topic) -> Result<Option<Standing>, Error> {
+    pub fn find_epoch_range(&self, topic: Topic) -> Result<Option<EpochRange>, Error> {
         let query = "SELECT first_epoch, last_epoch FROM groups WHERE topic = ?";
         Ok(self.gate.query_optional(query, [topic.0], |row| {
-            Ok(Standing { first_epoch: row.get(0)?, last_epoch: row.get(1)? })
+            Ok(EpochRange { first_epoch: row.get(0)?, last_epoch: row.get(1)? })
         })?)
     }
 
     pub fn is_live_in(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.find_standing(topic)?.is_some_and(|standing| standing.last_epoch.is_none()))
+        Ok(self.find_epoch_range(topic)?.is_some_and(|standing| standing.last_epoch.is_none()))
     }
 
     /// Lists the groups in which the user has or had a grant, with this device's standing.
-    pub fn list_standings(&self) -> Result<Vec<(Topic, Standing)>, Error> {
+    pub fn list_epoch_ranges(&self) -> Result<Vec<(Topic, EpochRange)>, Error> {
         Ok(self.gate.query_all("SELECT topic, first_epoch, last_epoch FROM groups", [], |row| {
-            Ok((Topic(row.get(0)?), Standing { first_epoch: row.get(1)?, last_epoch: row.get(2)? }))
+            Ok((
+                Topic(row.get(0)?),
+                EpochRange { first_epoch: row.get(1)?, last_epoch: row.get(2)? },
+            ))
         })?)
     }
 
     /// Lists the groups in which this device is live.
     pub fn list_live_groups(&self) -> Result<Vec<Topic>, Error> {
-        let standings = self.list_standings()?.into_iter();
+        let standings = self.list_epoch_ranges()?.into_iter();
         Ok(standings
             .filter_map(|(topic, standing)| standing.last_epoch.is_none().then_some(topic))
             .collect())
     }
 
-    pub fn store_standing(&mut self, group: &Group, standing: Standing) -> Result<(), Error> {
+    pub fn store_epoch_range(&mut self, group: &Group, standing: EpochRange) -> Result<(), Error> {
         let info = group.info();
         self.gate.execute(
             "INSERT INTO groups (topic, name, is_direct, first_epoch, last_epoch)

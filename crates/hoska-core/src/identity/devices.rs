@@ -116,7 +116,7 @@ impl Transaction<'_> {
     /// of this one.
     fn check_device_is_unused(&mut self, device: DeviceId) -> Result<(), Error> {
         let own_user = self.get_user_id()?;
-        for (topic, _) in self.list_standings()? {
+        for (topic, _) in self.list_epoch_ranges()? {
             let Some(group) = self.find_group(topic)? else { continue };
             let has_device =
                 |user| group.list_linked_devices(user).iter().any(|it| it.id == device);
@@ -182,8 +182,9 @@ impl Transaction<'_> {
         self.publish_log(log)?;
         self.gate.execute("INSERT OR IGNORE INTO undelivered_exclusions VALUES (1)", [])?;
         self.load_invitee_inboxes()?;
-        // A reset can revive this device, and a group that it has not entered needs the log too.
-        let standings = self.list_standings()?.into_iter();
+        // A reset can reactivate this device, and a group that it has not entered needs the log
+        // too.
+        let standings = self.list_epoch_ranges()?.into_iter();
         let other_groups = standings.filter(|(_, standing)| standing.last_epoch.is_some());
         self.changed_groups.extend(other_groups.map(|(topic, _)| topic));
         self.update_changed_groups()?;
@@ -226,12 +227,12 @@ impl Transaction<'_> {
         let previous = self.get_signer()?.contact;
         self.store_own_log(log.clone())?;
         self.update_reset_log(&log)?;
-        let revived = log
+        let reactivated = log
             .iter_live_devices()
             .filter(|device| previous.log.iter_revoked_devices().any(|id| id == device.id));
         let notice = Notice::UserLog(log.clone());
         // This device's own copy keeps a restore from an older backup from undoing a revocation.
-        for device in previous.log.iter_live_devices().chain(revived) {
+        for device in previous.log.iter_live_devices().chain(reactivated) {
             self.send_notice(&device.keys, &notice)?;
             if !log.is_live(device.id) {
                 self.gate

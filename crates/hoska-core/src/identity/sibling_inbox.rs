@@ -217,7 +217,7 @@ impl Transaction<'_> {
 
     fn find_notice_group(&mut self, envelope: &Envelope) -> Result<Option<Arc<Group>>, Error> {
         let topic = envelope.topic();
-        if self.find_standing(topic)?.is_some() { self.find_group(topic) } else { Ok(None) }
+        if self.find_epoch_range(topic)?.is_some() { self.find_group(topic) } else { Ok(None) }
     }
 
     fn open_sibling_entry(

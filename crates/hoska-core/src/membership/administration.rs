@@ -166,10 +166,10 @@ impl Transaction<'_> {
         user_ids: &[UserId],
     ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
         let group = self.get_joined_group(topic)?;
-        let absences = group.list_absences();
+        let membership_gaps = group.list_membership_gaps();
         let find_user = |&user_id| {
             if let Some(member) = group.get_current_view().find_member(user_id)
-                && absences.iter().any(|absence| absence.user == user_id)
+                && membership_gaps.iter().any(|membership_gap| membership_gap.user == user_id)
             {
                 return Ok((group.build_contact(&member.name, &member.log), member.role));
             }
@@ -181,9 +181,9 @@ impl Transaction<'_> {
     }
 
     /// Gives members the messages that their additions would have restored after the decisions since.
-    pub(crate) fn restore_due_absences(&mut self, topic: GroupId) -> Result<(), Error> {
+    pub(crate) fn restore_due_membership_gaps(&mut self, topic: GroupId) -> Result<(), Error> {
         if !self.is_live_in(topic)?
-            || !self.get_joined_group(topic)?.has_due_absences(self.get_user_id()?)
+            || !self.get_joined_group(topic)?.has_due_membership_gaps(self.get_user_id()?)
         {
             return Ok(());
         }
@@ -191,7 +191,9 @@ impl Transaction<'_> {
             return self.require_rotation(topic);
         }
         let result = self.rotate_before_membership_event(topic).and_then(|()| {
-            self.author_events(topic, |group, local, rng| group.restore_due_absences(local, rng))
+            self.author_events(topic, |group, local, rng| {
+                group.restore_due_membership_gaps(local, rng)
+            })
         });
         match result {
             Err(error) if error.is_refused_by_rules() => Ok(()),

@@ -7,7 +7,7 @@ use hoska_group::{
 
 use super::queued_changes::QueuedChange;
 use crate::membership::admission::Admission;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
 use hoska_base::model::{GroupId, NewGroup, Role, UserId};
@@ -360,7 +360,7 @@ impl Transaction<'_> {
         let has_all_own_events = self.memory.get_sync_progress(topic) == SyncProgress::Messages
             && signer.contact.log.devices().len() == 1
             && !signer.contact.log.has_exclusions()
-            && !self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?;
+            && !self.gate.has_roots(topic, ConditionKind::CONTROL_KEY..=ConditionKind::SECRET)?;
         let is_final =
             has_all_own_events && (recovery_key.is_some() || !group.needs_recovery_key(user));
         drop(group);

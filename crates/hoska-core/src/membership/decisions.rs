@@ -7,7 +7,7 @@ use hoska_group::{
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::events::chains::get_previous_link;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// A cutoff with this many entries lists no further user, because its target can add any number.
@@ -88,8 +88,8 @@ impl Transaction<'_> {
         Ok(time.map_or_else(|| self.memory.environment.get_unix_seconds(), u64::from_be_bytes))
     }
 
-    /// A ratification can revive an admin whose own exclusion then needs one, and an event has room
-    /// for only so many cutoffs, so this repeats until nothing new is due.
+    /// A ratification can reactivate an admin whose own exclusion then needs one, and an event has
+    /// room for only so many cutoffs, so this repeats until nothing new is due.
     fn ratify_and_cut_off(&mut self, topic: Topic, progress: SyncProgress) -> Result<(), Error> {
         let mut previous = Vec::new();
         loop {
@@ -209,8 +209,8 @@ impl Transaction<'_> {
 
     /// Lists the key events that this device cannot open, or that have messages which it cannot read.
     fn list_unreadable_keys(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
-        let mut key_ids = self.gate.list_facet_roots(topic, Facet::CONTROL_KEY)?;
-        key_ids.extend(self.gate.list_facet_roots(topic, Facet::SECRET)?);
+        let mut key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
+        key_ids.extend(self.gate.list_condition_kind_roots(topic, ConditionKind::SECRET)?);
         let group = self.get_joined_group(topic)?;
         let first_epoch = group.find_first_epoch(self.get_user_id()?);
         for key_id in group.list_keys() {

@@ -199,7 +199,7 @@ impl Transaction<'_> {
     ) -> Result<BTreeSet<UserId>, Error> {
         let (own_user, mut former_members) = (self.get_user_id()?, BTreeSet::new());
         // A removal also counts after this user has left that group.
-        for (topic, standing) in self.list_standings()? {
+        for (topic, standing) in self.list_epoch_ranges()? {
             if candidates.is_empty() {
                 break;
             }

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::decisions::has_pending_decision;
 use crate::groups::blockers::Blocker;
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// The device that has made an exclusion gets this long to decide before another one does.
@@ -21,7 +21,7 @@ const REVIEW_JITTER_PER_ADMIN: Duration = Duration::from_millis(500);
 /// A review waits for missing keys and parents, but anyone can publish an event that never applies.
 const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_WAIT_COUNT: u32 = 8;
-/// Like key requests, this wait lasts until a holder returns or another device decides.
+/// Like key requests, this wait lasts until a replica returns or another device decides.
 const SECRET_WAIT_INTERVAL: Duration = Duration::from_secs(5);
 /// A synced device that has waited this long for a confirmed history makes a provisional cutoff.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,7 +89,7 @@ impl Transaction<'_> {
         }
         if progress > SyncProgress::FilesOnly
             && attempt_count < MAX_KEY_WAIT_COUNT
-            && self.gate.has_roots(topic, Facet::CONTROL_KEY..=Facet::SECRET)?
+            && self.gate.has_roots(topic, ConditionKind::CONTROL_KEY..=ConditionKind::SECRET)?
         {
             return self.postpone_review(topic);
         }
@@ -127,7 +127,8 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// No holder is complete while two relays are down or full, and the target could post meanwhile.
+    /// No replica is complete while two relays are down or full, and the target could post
+    /// meanwhile.
     fn limit_history_wait(&mut self, topic: Topic) -> Result<(), Error> {
         let now = self.memory.sync_clock.get_time();
         let deadline = *self.memory.history_deadlines.entry(topic).or_insert(now + HISTORY_TIMEOUT);

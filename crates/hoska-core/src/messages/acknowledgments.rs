@@ -19,7 +19,8 @@ pub type AcknowledgmentQueue = BTreeMap<(Topic, DeviceId), (DeviceKeys, Vec<Even
 
 impl Transaction<'_> {
     /// Queues the acknowledgment of another user's applied message, or counts the stored
-    /// acknowledgments of an own one. A revoked `author` gets it too, because a reset can revive it.
+    /// acknowledgments of an own one. A revoked `author` gets it too, because a reset can
+    /// reactivate it.
     pub(crate) fn update_acknowledgments(
         &mut self,
         group: &Group,

@@ -11,7 +11,7 @@ use crate::events::damage::parse_intact;
 use crate::events::records::Annotation;
 use crate::events::verifier::Unverified;
 use crate::groups::keyring::{KeyAccess, ReadKey};
-use crate::transaction::{Facet, Transaction};
+use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 impl Transaction<'_> {
@@ -35,9 +35,10 @@ impl Transaction<'_> {
                 return Ok(self.gate.settle_opaque(ready)?);
             }
             KeyAccess::Missing => {
-                return Ok(self
-                    .gate
-                    .hold(ready, Condition { id: key_id, facet: Facet::SECRET })?);
+                return Ok(self.gate.hold(
+                    ready,
+                    Condition { id: key_id, condition_kind: ConditionKind::SECRET },
+                )?);
             }
             KeyAccess::Readable(key) => {
                 // A parent that is in this batch is checked when this message's turn comes.
@@ -52,7 +53,8 @@ impl Transaction<'_> {
         Ok(self.gate.reject(ready, &rejection.to_string())?)
     }
 
-    /// The author of a further reply must upload the whole thread to a stand-in, or after it has expired.
+    /// The author of a further reply must upload the whole thread to a fallback replica, or after
+    /// it has expired.
     fn request_opaque_parent(&mut self, envelope: &Envelope) -> Result<(), Error> {
         let Some(&parent) = envelope.header().dependencies.first() else { return Ok(()) };
         Ok(self.gate.request(parent, envelope.topic(), Duration::ZERO)?)

@@ -40,11 +40,11 @@ impl Transaction<'_> {
         needs_sync: bool,
     ) -> Result<(), Error> {
         let Authored { group: topic, events, secrets, invitations } = authored;
-        self.check_sync(topic)?;
+        self.check_freshness(topic)?;
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
         let has_membership_event = events.iter().any(|event| event.header().key_id().is_some());
         let group = self.find_group(topic)?.filter(|_| has_membership_event);
-        let mut restored = group.map(|group| group.list_absences()).unwrap_or_default();
+        let mut restored = group.map(|group| group.list_membership_gaps()).unwrap_or_default();
         // With all keys known first, a create event applies without waiting for its successor.
         for (key_id, secret) in &secrets {
             self.add_verified_secret(*key_id, secret)?;
@@ -71,10 +71,12 @@ impl Transaction<'_> {
         };
         let group = self.get_joined_group(topic)?;
         self.announce_events(&group, &event_ids, &previous_view, needs_sync)?;
-        restored.retain(|absence| !group.list_absences().iter().any(|it| it.user == absence.user));
+        restored.retain(|membership_gap| {
+            !group.list_membership_gaps().iter().any(|it| it.user == membership_gap.user)
+        });
         for entry in group.get_current_view().iter_roster() {
             if previous_view.find_index(entry.author).is_none()
-                || restored.iter().any(|absence| absence.user == entry.author.user)
+                || restored.iter().any(|membership_gap| membership_gap.user == entry.author.user)
             {
                 let Author { user, device } = entry.author;
                 if user == own.user {

@@ -73,7 +73,7 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
-        self.restore_due_absences(topic)?;
+        self.restore_due_membership_gaps(topic)?;
         self.share_requested_keys(topic)?;
         self.answer_key_requests(topic)?;
         self.invite_unconfirmed_users(topic)?;

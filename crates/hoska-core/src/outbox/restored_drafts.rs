@@ -95,7 +95,7 @@ impl Transaction<'_> {
         let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
         let was_queued =
             self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];
-        if !self.prevent_revival(id)? && !was_queued {
+        if !self.prevent_reactivation(id)? && !was_queued {
             return Ok(());
         }
         self.publish_cancellation(&NoticeItem::CancelledDraft { id, hash: hash_draft(draft) })
@@ -126,13 +126,13 @@ impl Transaction<'_> {
             let update =
                 formatcp!("UPDATE operations SET state = {FAILED}, error = ? WHERE id = ?");
             self.gate.execute(update, (WAS_CANCELLED, id.0))?;
-            self.prevent_revival(id)?;
+            self.prevent_reactivation(id)?;
         }
         Ok(())
     }
 
     /// Keeps a void removal from queuing the failed draft `id` again. Returns whether it would have.
-    fn prevent_revival(&mut self, id: OperationId) -> Result<bool, Error> {
+    fn prevent_reactivation(&mut self, id: OperationId) -> Result<bool, Error> {
         Ok(self.gate.execute("DELETE FROM revivable_drafts WHERE id = ?", [id.0])? > 0)
     }
 

@@ -23,8 +23,8 @@ const MAX_RECEIPT_AGE_SECONDS: u64 = 24 * 3600;
 /// The uploads of an operation, each with the relays that have signed for it.
 type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
 
-/// Returns the value of `uploads.required_by` for a link that the homes of `partition` save. It sorts
-/// below every group ID, which is a hash.
+/// Returns the value of `uploads.required_by` for a link that the primary replicas of `partition`
+/// save. It sorts below every group ID, which is a hash.
 pub fn get_link_topic(partition: Partition) -> Topic {
     let mut topic = Topic([0; 32]);
     topic.0[30..].copy_from_slice(&partition.to_be_bytes());

@@ -118,7 +118,7 @@ impl Transaction<'_> {
         let topic = sealer.topic;
         let mut previous = sealer.current.take();
         if previous.is_none() {
-            self.check_sync(topic)?;
+            self.check_freshness(topic)?;
             if let Some(refusal) = self.find_missing_peer_refusal(topic)? {
                 return Err(Error::NotPermitted(refusal.into()));
             }

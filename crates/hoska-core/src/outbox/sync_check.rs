@@ -66,7 +66,7 @@ impl Engine {
 impl Transaction<'_> {
     /// Call it before submitting an own event of `topic`. Only the first one of a transaction is
     /// checked, because that can itself request a new sync.
-    pub(crate) fn check_sync(&mut self, topic: Topic) -> Result<(), Error> {
+    pub(crate) fn check_freshness(&mut self, topic: Topic) -> Result<(), Error> {
         if self.memory.has_sync_check
             && self.checked_groups.insert(topic)
             && self.awaits_relays(topic)?

@@ -56,7 +56,7 @@ impl Engine {
                 Deletion::Conversation { group_id } => {
                     transaction.delete_conversation(group_id, cursor, max_count)
                 }
-                Deletion::Carried => transaction.expire_carried(cursor, max_count),
+                Deletion::Carried => transaction.expire_forwarded(cursor, max_count),
             }
         })
     }
@@ -123,7 +123,7 @@ impl Transaction<'_> {
             Deletion::File { group_id, .. }
             | Deletion::Files { group_id }
             | Deletion::Conversation { group_id } => {
-                if self.find_standing(group_id)?.is_none() || self.is_deleted_group(group_id)? {
+                if self.find_epoch_range(group_id)?.is_none() || self.is_deleted_group(group_id)? {
                     return Err(Error::from_unknown_id("group", group_id));
                 }
                 if matches!(deletion, Deletion::Conversation { .. }) {
@@ -131,7 +131,7 @@ impl Transaction<'_> {
                 }
                 vec![group_id]
             }
-            Deletion::Carried => self.list_carried_counts()?.into_keys().collect(),
+            Deletion::Carried => self.list_forwarded_counts()?.into_keys().collect(),
         };
         let counts = topics.into_iter().map(|topic| self.count_unsaved_imports(Some(topic)));
         match counts.sum::<Result<u64, _>>()? {
@@ -237,7 +237,7 @@ impl Transaction<'_> {
     }
 
     /// The events become `expired`, which is a state that the feed and the status report.
-    fn expire_carried(
+    fn expire_forwarded(
         &mut self,
         cursor: DeletionCursor,
         max_count: usize,
@@ -249,8 +249,8 @@ impl Transaction<'_> {
             self.gate.discard_held(id)?;
             topics.insert(topic);
         }
-        let carried_counts = self.list_carried_counts()?;
-        for topic in topics.into_iter().filter(|topic| !carried_counts.contains_key(topic)) {
+        let forwarded_counts = self.list_forwarded_counts()?;
+        for topic in topics.into_iter().filter(|topic| !forwarded_counts.contains_key(topic)) {
             self.gate.abandon_roots(topic)?;
             self.forget_imports(topic)?;
         }

@@ -17,7 +17,7 @@ use super::{Device, DeviceOptions, StartError};
 use hoska_base::Error;
 use hoska_base::model::Sequence;
 use hoska_core::{Committed, Engine, GroupCommitter};
-use hoska_sync::store::Replica;
+use hoska_sync::store::SyncStore;
 use hoska_sync::{Client, Connectivity, Precondition, WaitCallback};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
@@ -151,7 +151,7 @@ impl Writer {
                 tokio::task::yield_now().await;
             }
             let is_busy = self.step_network(context, timer.as_mut());
-            self.engine.check_sync()?;
+            self.engine.check_fsync_status()?;
 
             let total_time = start.elapsed();
             self.call_budget = total_time.saturating_sub(call_time);

@@ -7,7 +7,7 @@ use crate::Device;
 use hoska_base::Error;
 use hoska_base::model::Sequence;
 use hoska_core::{Engine, ExportCursor};
-use hoska_sync::store::Replica;
+use hoska_sync::store::SyncStore;
 
 const MAX_PREPARATION_STEPS: usize = 1000;
 

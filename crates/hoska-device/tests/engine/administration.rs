@@ -2,7 +2,7 @@
 
 use hoska_device::Error;
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::Class;
 
 use crate::support::{Peer, build_message};

@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{DeletionCursor, Error};
 use hoska_wire::Class;
 
@@ -70,7 +70,7 @@ fn only_copy_of_a_file_is_not_deleted_and_an_import_restores_a_deleted_one() {
     bob.import(alice.export()).unwrap();
     // The chunks, their message, and two control events and an announcement that the device had.
     assert!(matches!(delete_content(&mut bob, files, false), Err(Error::UnsavedImports(68))));
-    bob.finish_carrying(group_id).unwrap();
+    bob.finish_forwarding(group_id).unwrap();
     assert!(delete_content(&mut bob, files, false).unwrap() >= 1 << 20);
     let deleted = AttachmentContent::Partial { received_count: 0, chunk_count: 64 };
     assert_eq!(bob.read_attachment(group_id, event_id).unwrap(), deleted);

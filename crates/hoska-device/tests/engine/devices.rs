@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{DeviceSecrets, MAX_LOG_ENTRIES};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

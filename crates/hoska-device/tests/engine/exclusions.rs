@@ -1,7 +1,7 @@
 //! Removals, leaves and revocations by devices that lack some of their target's events.
 
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::Envelope;
 
 use crate::support::{Peer, build_message};
@@ -198,7 +198,7 @@ fn admin_who_leaves_replaces_its_phone_and_rejoins_ejects_nobody() {
 }
 
 #[test]
-fn only_a_user_that_a_backdated_removal_has_ejected_gets_its_absence() {
+fn only_a_user_that_a_backdated_removal_has_ejected_gets_its_membership_gap() {
     for is_backdated in [false, true] {
         let (mut branch, mut alice) = create_with_admin();
         let (group, bob) = (branch.group, &mut branch.bob);

@@ -2,17 +2,18 @@
 
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
-use hoska_device::sync::store::{Presence, Replica};
+use hoska_device::sync::store::{Presence, SyncStore};
 
 use crate::support::{Peer, withhold};
 
 #[test]
 fn imported_duplicates_of_applied_and_held_events_are_uploaded() {
-    let [mut alice, mut bob, mut courier] = ["alice", "bob", "courier"].map(Peer::create_user);
+    let [mut alice, mut bob, mut forwarder] = ["alice", "bob", "courier"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
     let id = alice.send_text(group, "only one relay had it");
     let (_, message) = withhold(alice.export(), id);
-    for (peer, presence) in [(&mut bob, Presence::Settled), (&mut courier, Presence::HeldImport)] {
+    for (peer, presence) in [(&mut bob, Presence::Settled), (&mut forwarder, Presence::HeldImport)]
+    {
         peer.deliver(vec![message.clone()]);
         for _ in 0..2 {
             assert_eq!(peer.import(vec![message.clone()]).unwrap().duplicate, 1);
@@ -21,7 +22,7 @@ fn imported_duplicates_of_applied_and_held_events_are_uploaded() {
         assert_eq!(peer.list_presences(&[id]).unwrap(), [presence]);
         assert!(peer.list_topics().unwrap().iter().any(|it| it.topic == group && it.has_imports));
     }
-    assert_eq!(courier.get_status().unwrap().unsaved_imports, 1);
+    assert_eq!(forwarder.get_status().unwrap().unsaved_imports, 1);
 }
 
 #[test]
@@ -38,6 +39,6 @@ fn deleted_message_that_is_imported_again_is_uploaded_and_not_shown() {
     bob.import(alice.export()).unwrap();
     assert_eq!(bob.load_envelopes(&[id]).unwrap(), alice.load_envelopes(&[id]).unwrap());
     assert_eq!(bob.list_groups().unwrap(), []);
-    bob.finish_carrying(group_id).unwrap();
+    bob.finish_forwarding(group_id).unwrap();
     assert_eq!(bob.load_envelopes(&[id]).unwrap(), []);
 }

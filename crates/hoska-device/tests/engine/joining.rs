@@ -1,4 +1,4 @@
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{
     Authored, Contact, ControlEvent, DeviceSecrets, Group, GroupInfo, LocalDevice, RecoveryKey,
     Removal, Role, UserLog, create_group,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_device::model::{AttachmentContent, NewFile, NewMessage};
 use hoska_device::sync::lan::{PeerIdentity, Peers};
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::sync::{ConnectionId, Time, Transport};
 use hoska_wire::Class;
 

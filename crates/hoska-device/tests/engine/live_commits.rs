@@ -1,7 +1,7 @@
 //! Live messages are durable through the redo log until the store commits them.
 
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{Engine, ErrorCategory};
 use hoska_wire::{Class, Envelope};
 

@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::sync::store::{FIRST_DEMOTED_POSITION, Replica, Request};
+use hoska_device::sync::store::{FIRST_DEMOTED_POSITION, Request, SyncStore};
 use hoska_wire::{Class, Envelope};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

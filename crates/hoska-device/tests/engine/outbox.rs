@@ -1,5 +1,5 @@
 use hoska_device::model::*;
-use hoska_device::sync::store::{Replica, UploadReport};
+use hoska_device::sync::store::{SyncStore, UploadReport};
 use hoska_wire::Class;
 use hoska_wire::frame::Refusal;
 use hoska_wire::signature::PublicKey;

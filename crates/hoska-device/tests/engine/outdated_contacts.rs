@@ -1,6 +1,6 @@
 use hoska_device::Error;
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{Contact, DeviceSecrets, MAX_LOG_ENTRIES, UserLog};
 use hoska_wire::Class;
 use rand::SeedableRng;

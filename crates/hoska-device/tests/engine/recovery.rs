@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_device::model::*;
-use hoska_device::sync::store::{Replica, Request, TopicMode};
+use hoska_device::sync::store::{Request, SyncStore, TopicMode};
 
 use crate::support::Peer;
 
@@ -11,7 +11,7 @@ use crate::support::Peer;
 fn pull_subscribed(recipient: &mut Peer, source: &mut Peer) {
     for _ in 0..3 {
         let mut interests = recipient.list_topics().unwrap();
-        interests.retain(|interest| interest.mode != TopicMode::Carried);
+        interests.retain(|interest| interest.mode != TopicMode::Forwarded);
         let mut envelopes = source.export();
         envelopes
             .retain(|envelope| interests.iter().any(|interest| interest.topic == envelope.topic()));

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::model::*;
-use hoska_device::sync::store::{Presence, Replica, Request};
+use hoska_device::sync::store::{Presence, Request, SyncStore};
 use hoska_wire::{Class, Envelope, Seal};
 
 use crate::support::{Peer, build_message, withhold};
@@ -87,35 +87,35 @@ fn key_request_is_answered_only_after_a_sync_that_may_remove_the_requester() {
 
 #[test]
 fn expired_control_events_return_together() {
-    let [mut alice, mut bob, mut courier] = ["alice", "bob", "courier"].map(Peer::create_user);
+    let [mut alice, mut bob, mut forwarder] = ["alice", "bob", "courier"].map(Peer::create_user);
     let group = alice.create_group_with(&mut []);
     for _ in 0..20 {
         alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
         alice.finish_sync(group);
         alice.remove(group, &mut bob);
     }
-    courier.deliver(alice.export());
+    forwarder.deliver(alice.export());
     for _ in 0..100 {
-        courier.poll_requests(Limits::default().orphan_lifetime).unwrap();
+        forwarder.poll_requests(Limits::default().orphan_lifetime).unwrap();
     }
-    assert_eq!(courier.get_status().unwrap().held, 0);
+    assert_eq!(forwarder.get_status().unwrap().held, 0);
 
-    alice.add_members(group, &[courier.get_contact()], Role::Member).unwrap();
+    alice.add_members(group, &[forwarder.get_contact()], Role::Member).unwrap();
     alice.finish_sync(group);
     alice.send_text(group, "welcome");
     let envelopes = alice.export();
     let mut unknown = envelopes.clone();
-    unknown.retain(|it| !courier.filter_unknown(vec![it.id().to_short()]).unwrap().is_empty());
-    courier.deliver(unknown);
+    unknown.retain(|it| !forwarder.filter_unknown(vec![it.id().to_short()]).unwrap().is_empty());
+    forwarder.deliver(unknown);
     for _ in 0..3 {
-        for request in courier.poll_requests(Duration::from_millis(100)).unwrap() {
+        for request in forwarder.poll_requests(Duration::from_millis(100)).unwrap() {
             if let Request::Fetch { ids, .. } = request {
                 let page = envelopes.iter().filter(|envelope| ids.contains(&envelope.id()));
-                courier.deliver(page.cloned().collect());
+                forwarder.deliver(page.cloned().collect());
             }
         }
     }
-    assert_eq!(courier.get_texts(group), ["welcome"]);
+    assert_eq!(forwarder.get_texts(group), ["welcome"]);
 }
 
 #[test]
@@ -235,10 +235,10 @@ fn opaque_event_from_a_relay_is_uploadable_only_if_it_is_authenticated() {
     let expected = [Presence::Settled, Presence::OpaqueFromRelay, Presence::OpaqueFromRelay];
     assert_eq!(carol.list_presences(&ids).unwrap(), expected);
 
-    // A courier can open nothing that it imports, and may have the only copy.
-    let mut courier = Peer::create_user("courier");
-    courier.import(envelopes).unwrap();
-    assert_eq!(courier.list_presences(&ids[..1]).unwrap(), [Presence::Settled]);
+    // A forwarding device can open nothing that it imports, and may have the only copy.
+    let mut forwarder = Peer::create_user("courier");
+    forwarder.import(envelopes).unwrap();
+    assert_eq!(forwarder.list_presences(&ids[..1]).unwrap(), [Presence::Settled]);
 }
 
 #[test]

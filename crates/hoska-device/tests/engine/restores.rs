@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_device::Environment;
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::{Class, Envelope};
 
 use crate::support::{Peer, build_environment, build_message};
@@ -332,7 +332,7 @@ fn sequence_of_another_restored_store_is_refused() {
 }
 
 #[test]
-fn void_removal_does_not_revive_a_draft_of_a_copy() {
+fn void_removal_does_not_reactivate_a_draft_of_a_copy() {
     for is_snapshot in [false, true] {
         let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
         let group = alice.create_group_with(&mut [&mut carol]);

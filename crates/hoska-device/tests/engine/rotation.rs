@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::Contact;
 use hoska_wire::{Class, Envelope};
 

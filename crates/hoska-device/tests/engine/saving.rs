@@ -2,7 +2,7 @@
 
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
-use hoska_device::sync::store::{Replica, Upload, UploadReport};
+use hoska_device::sync::store::{SyncStore, Upload, UploadReport};
 use hoska_wire::expiry::Tombstone;
 use hoska_wire::placement::{get_partition, list_covering_partitions};
 use hoska_wire::signature::{PublicKey, SigningKey};

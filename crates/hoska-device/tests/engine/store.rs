@@ -1,7 +1,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{Engine, Error, ErrorCategory};
 
 use crate::support::{Peer, build_environment, build_message, build_network, withhold};

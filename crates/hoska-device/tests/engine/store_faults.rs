@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use hoska_device::model::*;
-use hoska_device::sync::store::{Replica, Request};
+use hoska_device::sync::store::{Request, SyncStore};
 use hoska_wire::{Class, Envelope};
 
 use crate::support::{Peer, build_message, withhold};

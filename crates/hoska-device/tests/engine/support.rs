@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::UNIX_EPOCH;
 
 use hoska_device::model::*;
-use hoska_device::sync::store::{LookupOutcome, Replica, SyncTime};
+use hoska_device::sync::store::{LookupOutcome, SyncStore, SyncTime};
 use hoska_device::{Engine, Environment, Limits};
 use hoska_group::{DeviceSecrets, Notice};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
@@ -190,9 +190,9 @@ impl Peer {
         self.send(group_id, build_message(text))
     }
 
-    /// Like the replica's method, and the topic stays current however long the test takes.
+    /// Like the store's method, and the topic stays current however long the test takes.
     pub fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
-        Replica::set_control_synced(&mut **self, topic, is_synced);
+        SyncStore::set_control_synced(&mut **self, topic, is_synced);
         self.set_sync_time(topic, is_synced.then_some(SyncTime::MAX));
     }
 

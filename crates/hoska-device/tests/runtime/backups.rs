@@ -7,7 +7,7 @@ use std::path::Path;
 
 use age_core::primitives::bech32_encode;
 use bech32::Hrp;
-use hoska_device::sync::store::PeerReplica;
+use hoska_device::sync::store::PeerStore;
 use hoska_device::{Device, DeviceOptions, Engine, Environment, Error};
 use hoska_group::Contact;
 

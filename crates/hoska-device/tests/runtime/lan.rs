@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use hoska_device::model::{
     AttachmentContent, Deletion, GroupId, NewFile, NewGroup, NewMessage, Order, Role,
 };
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
 
 use crate::fixture::*;
@@ -206,7 +206,7 @@ async fn peer_receives_nothing_of_a_group_that_it_is_not_in() {
     send_messages(&ana, shared_group, 1).await;
     wait_for_messages(&ben, shared_group, 1).await;
 
-    let topics = ben.call(hoska_device::sync::store::Replica::list_topics).await.unwrap();
+    let topics = ben.call(hoska_device::sync::store::SyncStore::list_topics).await.unwrap();
     assert_eq!(topics.len(), 2, "expected the inbox and the shared group");
     assert_eq!(ben.call(Engine::get_status).await.unwrap().held, 0);
 }
@@ -329,7 +329,7 @@ async fn closure_is_sealed_beside_a_peer_once_relays_are_unreachable() {
 }
 
 #[tokio::test]
-async fn first_peer_does_not_stand_in_on_the_failed_attempts_for_an_earlier_draft() {
+async fn first_peer_does_not_replace_relays_on_the_failed_attempts_for_an_earlier_draft() {
     let fixture = Fixture::new();
     let (ana, ben, group) = create_two_members(&fixture);
     let ana = Device::start(ana, build_options(false, &[])).unwrap();

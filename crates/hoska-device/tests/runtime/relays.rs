@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use hoska_device::model::{EventKind, GroupId, LeaveOptions, NewGroup, Order, Role, UserId};
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::transfer::Exporter;
 use hoska_device::{
     ConnectFuture, Connector, Device, DeviceOptions, Engine, Environment, Error, LanOptions,
@@ -108,7 +108,8 @@ async fn offline_device_opens_no_connection_and_shutdown_unlocks_its_store() {
 async fn revoked_credential_is_reported() {
     let mut fixture = Fixture::new();
     let engine = fixture.create_engine("ana");
-    let key = hoska_device::sync::store::Replica::get_network(&engine).credential.key.public_key();
+    let key =
+        hoska_device::sync::store::SyncStore::get_network(&engine).credential.key.public_key();
     fixture.operator.revoke_credential(key).unwrap();
     fixture.start_relays();
     let device = hoska_device::Device::start(engine, DeviceOptions::default()).unwrap();

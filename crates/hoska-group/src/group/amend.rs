@@ -131,7 +131,7 @@ impl Group {
     pub fn is_successor(&self, user: UserId) -> bool {
         !self.info.is_direct
             && self.get_current_view().members.iter().all(|member| member.role != Role::Admin)
-            && Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_successor()
+            && Evaluation::new(&self.change_log, &self.collect_changes(), &[]).find_successor()
                 == Some(user)
     }
 
@@ -143,7 +143,8 @@ impl Group {
     ) -> Result<Authored, AuthorError> {
         let member = self.get_current_view().find_member(local.log.user_id());
         let item = Amendment::Succeed { name: member.ok_or(Rejection::NotLive)?.name.to_string() };
-        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_admin_heads();
+        let heads =
+            Evaluation::new(&self.change_log, &self.collect_changes(), &[]).list_admin_heads();
         let mut transaction = Transaction::new(self.clone(), local, rng);
         let key_id = transaction.prepare_membership_key(&heads)?;
         transaction.append_under(key_id, |authority| build_amendment(authority, &[item]))?;
@@ -168,7 +169,8 @@ impl Group {
     }
 
     pub(crate) fn list_repeated_exclusions(&self, user: UserId) -> Vec<Amendment> {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).list_repeated_exclusions(user)
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
+            .list_repeated_exclusions(user)
     }
 
     /// Returns true if `user` is a member with the admin role.
@@ -178,7 +180,7 @@ impl Group {
 
     /// Returns true if `user` can use [`Self::leave`] only with its recovery key.
     pub fn needs_recovery_key(&self, user: UserId) -> bool {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).needs_recovery_key(user)
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[]).needs_recovery_key(user)
     }
 
     /// Returns true if `user` is an admin of an open group with other members.
@@ -199,12 +201,12 @@ impl Group {
     /// Returns true if `user` has a removal or leave outside the pasts of `heads`, or a demotion if
     /// `role` is admin.
     pub fn has_exclusion_outside(&self, user: UserId, role: Role, heads: &[EventId]) -> bool {
-        self.ledger.has_exclusion_outside(user, role, &self.merge_head_changes(heads))
+        self.change_log.has_exclusion_outside(user, role, &self.merge_head_changes(heads))
     }
 
     /// Returns true if the group has a rename outside the pasts of `heads`, to `name` if that is set.
     pub fn has_rename_outside(&self, name: Option<&str>, heads: &[EventId]) -> bool {
-        self.ledger.has_rename_outside(name, &self.merge_head_changes(heads))
+        self.change_log.has_rename_outside(name, &self.merge_head_changes(heads))
     }
 
     fn merge_head_changes(&self, heads: &[EventId]) -> Arc<IndexSet> {
@@ -224,14 +226,14 @@ impl Group {
     ) -> Vec<Decision> {
         let (changes, frontier) =
             (self.collect_changes(), self.dag.merge_changes(&self.get_frontier().heads));
-        Evaluation::new(&self.ledger, &changes, &[])
+        Evaluation::new(&self.change_log, &changes, &[])
             .list_decisions(user, progress, distrusted, &frontier)
     }
 
     /// Lists the users besides its target whose messages the cutoff of `decision` divides, because their
     /// grants depend on that target. `distrusted` is as in [`Self::list_decisions`].
     pub fn list_dependent_users(&self, decision: &Decision, distrusted: &[EventId]) -> Vec<UserId> {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
             .list_dependent_users(decision, distrusted)
     }
 
@@ -307,12 +309,12 @@ impl Group {
         let dependencies = unopened_keys.iter().flat_map(|key| key.header().iter_dependencies());
         let dependencies = Vec::from_iter(dependencies.filter(|&id| self.contains(id)));
         let (changes, mut users) = (self.collect_changes(), Vec::new());
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         for decision in decisions.iter_mut().filter(|_| !dependencies.is_empty()) {
             let plan = evaluation.plan_ratification(std::slice::from_ref(decision), distrusted);
             let is_followed =
                 |&grant: &EventId| dependencies.iter().any(|&id| self.follows(id, grant));
-            if plan.revived_grants.iter().any(is_followed) {
+            if plan.reactivated_grants.iter().any(is_followed) {
                 decision.ratified.clear();
                 users.push(decision.user);
             }
@@ -332,8 +334,8 @@ impl Group {
         })
     }
 
-    /// Lists the users of `plan` whom its ratification has left dropped. None revives an admin grant
-    /// that is senior to its author, but a new grant can be made.
+    /// Lists the users of `plan` whom its ratification has left dropped. None reactivates an admin
+    /// grant that is senior to its author, but a new grant can be made.
     pub(crate) fn list_regrants(&self, plan: &RatificationPlan) -> Vec<(Contact, Role)> {
         let add_role = |DroppedUser { contact, .. }| {
             let role = *plan.roles.get(&contact.log.user_id())?;
@@ -348,7 +350,7 @@ impl Group {
         distrusted: &[EventId],
     ) -> RatificationPlan {
         let decisions = Vec::from_iter(decisions.iter().map(|(decision, _)| decision.clone()));
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
             .plan_ratification(&decisions, distrusted)
     }
 
@@ -365,7 +367,7 @@ impl Group {
         let mut items = plan.restorations.clone();
         for (Decision { user, ratified, cut_off, has_senior_grant, .. }, last_seen) in decisions {
             if !ratified.is_empty() {
-                let rejected = plan.list_rejected(&self.ledger, user, &key_past);
+                let rejected = plan.list_rejected(&self.change_log, user, &key_past);
                 items.push(Amendment::Ratify { user, exclusions: ratified, rejected });
                 items.extend(has_senior_grant.then_some(Amendment::RatifyMessages { user }));
             }

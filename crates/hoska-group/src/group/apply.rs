@@ -8,7 +8,7 @@ use super::dag::{Dag, NodeIndex};
 use super::{Group, ViewCache};
 use crate::control::{ControlEvent, Operation};
 use crate::error::Rejection;
-use crate::membership::{Evaluation, Ledger};
+use crate::membership::{ChangeLog, Evaluation};
 
 impl Group {
     /// Validates a create event and starts its group.
@@ -56,7 +56,7 @@ impl Group {
             id,
             info: info.clone(),
             dag: Dag::default(),
-            ledger: Ledger::new(id),
+            change_log: ChangeLog::new(id),
             views: ViewCache::default(),
             current_view: OnceLock::new(),
             undecided_exclusions: OnceLock::new(),
@@ -102,13 +102,13 @@ impl Group {
             Operation::Rotate { logs, .. } => &logs[..],
             _ => &[],
         };
-        Evaluation::new(&self.ledger, &self.dag.merge_changes(dependencies), logs)
+        Evaluation::new(&self.change_log, &self.dag.merge_changes(dependencies), logs)
             .check_permission(event, self.info.is_direct)
     }
 
     fn insert(&mut self, event: &ControlEvent, dependencies: Vec<NodeIndex>) {
         let change_count = self.count_changes();
-        let changes = self.ledger.record(event, self.dag.merge_changes(&dependencies));
+        let changes = self.change_log.record(event, self.dag.merge_changes(&dependencies));
         self.dag.insert(event, dependencies, changes);
         self.frontier.take();
         if self.count_changes() != change_count {

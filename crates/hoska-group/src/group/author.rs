@@ -7,7 +7,7 @@ use hoska_wire::{Class, Envelope, EventId, Header, Seal, Topic};
 use rand::CryptoRng;
 
 use super::Group;
-use super::absences::build_restoration;
+use super::membership_gaps::build_restoration;
 use super::transaction::{KeyOptions, Transaction, encode_body, seal_control};
 use crate::amendment::Amendment;
 use crate::control::{
@@ -97,8 +97,8 @@ impl Group {
         !dropped.has_undecided_removal && self.was_accepted(dropped)
     }
 
-    /// Like [`Self::grant`], and entitles every dropped user, and every member with an absence, to the
-    /// keys that it has missed.
+    /// Like [`Self::grant`], and entitles every dropped user, and every member with a membership
+    /// gap, to the keys that it has missed.
     pub fn readmit(
         &self,
         local: LocalDevice,
@@ -148,9 +148,10 @@ impl Group {
             contacts.iter().all(|contact| contact.log.user_id() != entry.author.user)
         });
         let is_granted = |user| contacts.iter().any(|contact| contact.log.user_id() == user);
-        let mut absences = if is_readmission { self.list_absences() } else { Vec::new() };
-        absences.retain(|absence| is_granted(absence.user));
-        let mut restorations = Vec::from_iter(absences.into_iter().map(build_restoration));
+        let mut membership_gaps =
+            if is_readmission { self.list_membership_gaps() } else { Vec::new() };
+        membership_gaps.retain(|membership_gap| is_granted(membership_gap.user));
+        let mut restorations = Vec::from_iter(membership_gaps.into_iter().map(build_restoration));
         for dropped in self.list_dropped_users() {
             let user = dropped.contact.log.user_id();
             if is_granted(user) && (is_readmission || self.is_restored_by_grant(&dropped)) {

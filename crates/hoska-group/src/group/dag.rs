@@ -32,7 +32,7 @@ pub(super) struct Node {
     pub(super) dependencies: Box<[NodeIndex]>,
     /// The nodes in the causal past, this one included.
     past: IndexSet,
-    /// The ledger's changes in the causal past, this one included.
+    /// The change log's changes in the causal past, this one included.
     pub(super) changes: Arc<IndexSet>,
 }
 

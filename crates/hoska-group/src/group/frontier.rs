@@ -33,7 +33,7 @@ impl Group {
             let heads = self.select_dependencies(&[]);
             let epoch = self.dag.compute_key_epoch(&heads) - 1;
             // A restored user may have an earlier key's secret, although that key's view lacks it.
-            let restorations = self.ledger.list_restorations(&self.dag.merge_changes(&heads));
+            let restorations = self.change_log.list_restorations(&self.dag.merge_changes(&heads));
             let keys = self.dag.list_maximal_keys(&heads).into_iter().filter(|&index| {
                 let node = &self.dag[index];
                 node.is_key()
@@ -113,7 +113,7 @@ impl Group {
         if *self.dag.merge_changes(heads) == changes {
             return;
         }
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         for member in &self.get_current_view().members {
             let ids = evaluation.list_counted_heads(member.user);
             heads.extend(ids.into_iter().filter_map(|id| self.dag.find_index(id)));
@@ -123,7 +123,7 @@ impl Group {
     /// Adds every change that `heads` lack, and then drops each that the state does not need.
     fn add_necessary_changes(&self, heads: &mut Vec<NodeIndex>) {
         let (past, fixed_count) = (self.dag.merge_changes(heads), heads.len());
-        let missing = self.ledger.iter_changes_outside(&past);
+        let missing = self.change_log.iter_changes_outside(&past);
         heads.extend(missing.filter_map(|id| self.dag.find_index(id)));
         self.drop_unnecessary_heads(heads, fixed_count, fixed_count.max(1));
     }

@@ -84,7 +84,7 @@ impl Group {
     pub fn list_invitees(&self, id: EventId) -> Vec<RosterEntry> {
         let author = self.dag.find_index(id).map(|index| *self.dag[index].author);
         let is_invitee = |entry: &RosterEntry| {
-            Some(entry.author) != author && self.ledger.is_granted_by(entry.author.user, id)
+            Some(entry.author) != author && self.change_log.is_granted_by(entry.author.user, id)
         };
         self.get_current_view().iter_roster().filter(is_invitee).collect()
     }

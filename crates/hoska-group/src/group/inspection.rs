@@ -12,12 +12,12 @@ impl Group {
     /// Returns the view of a key event with `dependencies` and `logs`.
     pub(crate) fn evaluate_past(&self, dependencies: &[EventId], logs: &[UserLog]) -> View {
         let changes = self.dag.merge_changes(&self.find_indices(dependencies));
-        Evaluation::new(&self.ledger, &changes, logs).build_view()
+        Evaluation::new(&self.change_log, &changes, logs).build_view()
     }
 
     /// Returns this group's part of a revocation of format version 1.
     pub(crate) fn build_cutoff(&self, target: Author, last_seen: Vec<LastSeen>) -> GroupCutoff {
-        let heads = Evaluation::new(&self.ledger, &self.collect_changes(), &[])
+        let heads = Evaluation::new(&self.change_log, &self.collect_changes(), &[])
             .list_cutoff_heads(target.user);
         GroupCutoff { group: self.id, heads, last_seen }
     }

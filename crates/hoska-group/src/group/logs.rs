@@ -16,7 +16,7 @@ const MAX_INTRODUCER_COUNT: usize = 48;
 impl Group {
     /// Returns the log of a current or former member, as far as the group knows it.
     pub fn get_user_log(&self, user: UserId) -> Option<UserLog> {
-        self.ledger.merge_known_logs(user, &self.collect_changes())
+        self.change_log.merge_known_logs(user, &self.collect_changes())
     }
 
     /// Like [`Self::get_user_log`], in as many parts as the limits of an encoded log require.
@@ -26,7 +26,7 @@ impl Group {
             return Vec::from_iter(union);
         }
         let mut logs =
-            Vec::from_iter(self.ledger.iter_known_logs(user).map(|(_, log)| log.clone()));
+            Vec::from_iter(self.change_log.iter_known_logs(user).map(|(_, log)| log.clone()));
         logs.sort_by_cached_key(|log| std::cmp::Reverse(log.compute_size()));
         let mut union = logs[0].clone();
         let mut parts = vec![union.clone()];
@@ -42,7 +42,7 @@ impl Group {
     /// Lists the logs of current and former members that revoke a device. Unlike the result of
     /// [`Self::get_user_log`], each is within the limits of an encoded log.
     pub fn list_revoking_logs(&self) -> Vec<UserLog> {
-        let users = self.ledger.collect_revoking_users();
+        let users = self.change_log.collect_revoking_users();
         users.into_iter().filter_map(|user| self.build_encodable_log(user)).collect()
     }
 
@@ -51,7 +51,7 @@ impl Group {
     fn build_encodable_log(&self, user: UserId) -> Option<UserLog> {
         self.get_user_log(user).filter(|log| log.check_limits().is_ok()).or_else(|| {
             let mut logs =
-                Vec::from_iter(self.ledger.iter_known_logs(user).map(|(_, log)| log.clone()));
+                Vec::from_iter(self.change_log.iter_known_logs(user).map(|(_, log)| log.clone()));
             logs.sort_by_cached_key(UserLog::compute_size);
             logs.into_iter().reduce(|mut merged, log| {
                 // An error leaves `merged` unchanged.
@@ -72,13 +72,13 @@ impl Group {
     /// Lists the devices of `user` that some log in the group has as live, by ID.
     pub fn list_linked_devices(&self, user: UserId) -> Vec<LinkedDevice> {
         let devices =
-            self.ledger.iter_known_logs(user).flat_map(|(_, log)| log.iter_live_devices());
+            self.change_log.iter_known_logs(user).flat_map(|(_, log)| log.iter_live_devices());
         BTreeMap::from_iter(devices.map(|device| (device.id, *device))).into_values().collect()
     }
 
     /// Iterates over the current and former members.
     pub fn iter_granted_users(&self) -> impl Iterator<Item = UserId> {
-        self.ledger.iter_granted_users()
+        self.change_log.iter_granted_users()
     }
 
     /// Returns true if `log` is a member's and changes the devices that the group knows for it.
@@ -103,7 +103,7 @@ impl Group {
             return None;
         }
         let (changes, logs) = (self.collect_changes(), std::slice::from_ref(log));
-        let view = Evaluation::new(&self.ledger, &changes, logs).build_view();
+        let view = Evaluation::new(&self.change_log, &changes, logs).build_view();
         view.find_member(log.user_id()).is_none().then(|| view.iter_roster().collect())
     }
 
@@ -123,7 +123,7 @@ impl Group {
     /// events up to its generation do not.
     pub fn lacks_exclusion(&self, author: Author, log: &UserLog) -> bool {
         let (changes, generation) = (self.collect_changes(), log.generation());
-        let logs = self.ledger.iter_logs(author.user, &changes).map(|(_, known)| known.clone());
+        let logs = self.change_log.iter_logs(author.user, &changes).map(|(_, known)| known.clone());
         let earlier = logs.filter(|known| known.generation() <= generation);
         earlier.reduce(|union, known| union.to_union(&known)).is_some_and(|union| {
             union.is_live(author.device) && !union.to_union(log).is_live(author.device)
@@ -162,6 +162,6 @@ impl Group {
     fn lacks_former_revocation_in(&self, log: &UserLog, past: &IndexSet) -> bool {
         let user = log.user_id();
         self.get_current_view().find_member(user).is_none()
-            && log.has_revocation_outside(self.ledger.merge_known_logs(user, past).as_ref())
+            && log.has_revocation_outside(self.change_log.merge_known_logs(user, past).as_ref())
     }
 }

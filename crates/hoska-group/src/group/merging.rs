@@ -19,7 +19,7 @@ impl Group {
         let own_key = keys.iter().find(|&&key| *self.dag[key].author == local.to_author());
         let Some(&own_key) = own_key.filter(|_| keys.len() > 1) else { return false };
         let changes = self.dag.merge_changes(heads);
-        if self.ledger.has_all_but_cutoffs(&self.dag[own_key].changes, &changes) {
+        if self.change_log.has_all_but_cutoffs(&self.dag[own_key].changes, &changes) {
             return false;
         }
         let own_view = self.build_key_view(own_key).view;
@@ -41,7 +41,7 @@ impl Group {
         }
         let changes = self.dag.merge_changes(heads);
         let is_stale =
-            |key: &&usize| !self.ledger.has_all_but_cutoffs(&self.dag[**key].changes, &changes);
+            |key: &&usize| !self.change_log.has_all_but_cutoffs(&self.dag[**key].changes, &changes);
         keys.iter().filter(is_stale).any(|&stale_key| {
             let stale_view = self.build_key_view(stale_key).view;
             let authors = stale_view.iter_roster().map(|entry| entry.author);
@@ -64,7 +64,7 @@ impl Group {
             return Vec::new();
         }
         let changes = self.collect_changes();
-        keys.retain(|&key| !self.ledger.has_all_but_cutoffs(&self.dag[key].changes, &changes));
+        keys.retain(|&key| !self.change_log.has_all_but_cutoffs(&self.dag[key].changes, &changes));
         keys.sort_unstable();
         let newest_keys = keys.into_iter().rev().take(MAX_STALE_BRANCHES);
         newest_keys.flat_map(|key| self.list_unaware_devices_of(key)).collect()

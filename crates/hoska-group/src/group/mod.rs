@@ -1,6 +1,5 @@
 //! The applied control events of one group, and the queries on them.
 
-mod absences;
 mod amend;
 mod announcement;
 mod apply;
@@ -13,6 +12,7 @@ mod inbox;
 mod inspection;
 mod introduction;
 mod logs;
+mod membership_gaps;
 mod merging;
 mod send;
 mod sharing;
@@ -40,7 +40,7 @@ use crate::crypto::ControlKey;
 use crate::error::Rejection;
 use crate::identity::{Author, UserId};
 use crate::index_set::IndexSet;
-use crate::membership::{Cutoff, DroppedUser, Evaluation, KeyView, Ledger, RosterEntry, View};
+use crate::membership::{ChangeLog, Cutoff, DroppedUser, Evaluation, KeyView, RosterEntry, View};
 
 /// A view of 690 devices takes about 30 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
@@ -53,7 +53,7 @@ pub struct Group {
     id: Topic,
     info: GroupInfo,
     dag: Dag,
-    ledger: Ledger,
+    change_log: ChangeLog,
     views: ViewCache,
     /// Reset by every change.
     current_view: OnceLock<Arc<View>>,
@@ -130,10 +130,10 @@ impl Group {
     pub fn list_uninvited_devices(&self, id: EventId) -> Vec<(RosterEntry, EventId)> {
         let find_entry =
             |(author, grant)| Some((self.get_current_view().find_entry(author)?, grant));
-        let mut uninvited = self.ledger.list_uninvited_devices(id);
-        if let Some(disowner) = self.ledger.find_new_disowner(id) {
+        let mut uninvited = self.change_log.list_uninvited_devices(id);
+        if let Some(disowner) = self.change_log.find_new_disowner(id) {
             let authors = self.get_current_view().iter_roster().map(|entry| entry.author);
-            let devices = authors.filter(|author| author.user == self.ledger.get_creator());
+            let devices = authors.filter(|author| author.user == self.change_log.get_creator());
             uninvited.extend(devices.map(|author| (author, disowner)));
         }
         uninvited.into_iter().filter_map(find_entry).collect()
@@ -142,7 +142,7 @@ impl Group {
     /// Returns the epoch below which `user` is entitled to no key, or `None` if it has no grant.
     /// A grant that arrives later can lower it.
     pub fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_first_epoch(user)
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[]).find_first_epoch(user)
     }
 
     /// Returns true if the applied event `id` is in the past of this device's next key event.
@@ -165,7 +165,7 @@ impl Group {
 
     /// Lists the keys to which a restoration entitles `user`.
     pub fn list_restored_keys(&self, user: UserId) -> Vec<EventId> {
-        if !self.ledger.has_restorations(user) {
+        if !self.change_log.has_restorations(user) {
             return Vec::new();
         }
         self.select_restored_keys(user, self.list_keys())
@@ -173,13 +173,13 @@ impl Group {
 
     /// Returns `user` if it is no member although nobody with the right to do so has removed it.
     pub fn find_dropped_user(&self, user: UserId) -> Option<DroppedUser> {
-        Evaluation::new(&self.ledger, &self.collect_changes(), &[]).find_dropped_user(user)
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[]).find_dropped_user(user)
     }
 
     /// Lists the users for whom [`Self::find_dropped_user`] has a result, by ID.
     pub fn list_dropped_users(&self) -> Vec<DroppedUser> {
         let (changes, view) = (self.collect_changes(), self.get_current_view());
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         let users = self.iter_granted_users().filter(|&user| view.find_member(user).is_none());
         users.filter_map(|user| evaluation.find_dropped_user(user)).collect()
     }
@@ -206,12 +206,16 @@ impl Group {
     /// Returns a number that grows with every event that can alter [`Self::get_current_view`] or
     /// [`Self::find_cutoffs`]. Plain rotations do not.
     pub fn count_changes(&self) -> usize {
-        self.ledger.count_changes()
+        self.change_log.count_changes()
     }
 
     /// Returns every device that the group has known and that is not live now.
     pub fn list_former_authors(&self) -> Vec<Author> {
-        self.ledger.collect_authors().into_iter().filter(|author| !self.is_live(*author)).collect()
+        self.change_log
+            .collect_authors()
+            .into_iter()
+            .filter(|author| !self.is_live(*author))
+            .collect()
     }
 
     /// Returns the cutoffs of `author`: none if it is live, or while its exclusion is undecided.
@@ -223,7 +227,7 @@ impl Group {
             return Vec::new();
         }
         let changes = self.collect_changes();
-        let evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         evaluation.list_cutoffs(
             author,
             self.undecided_exclusions.get_or_init(|| evaluation.collect_undecided()),
@@ -232,7 +236,7 @@ impl Group {
 
     fn select_restored_keys(&self, user: UserId, mut key_ids: Vec<EventId>) -> Vec<EventId> {
         let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         key_ids.retain(|&id| {
             self.dag
                 .find_key(id)
@@ -242,7 +246,7 @@ impl Group {
     }
 
     fn collect_changes(&self) -> IndexSet {
-        IndexSet::from_prefix(self.ledger.count_changes())
+        IndexSet::from_prefix(self.change_log.count_changes())
     }
 
     fn build_key_view(&self, index: NodeIndex) -> KeyView {
@@ -255,7 +259,10 @@ impl Group {
         let mut views = self.views.0.lock().unwrap_or_else(PoisonError::into_inner);
         let position = views.iter().position(|(cached, _)| cached == changes);
         let entry = position.and_then(|position| views.remove(position)).unwrap_or_else(|| {
-            (changes.clone(), Arc::new(Evaluation::new(&self.ledger, changes, &[]).build_view()))
+            (
+                changes.clone(),
+                Arc::new(Evaluation::new(&self.change_log, changes, &[]).build_view()),
+            )
         });
         let view = entry.1.clone();
         views.truncate(CACHED_VIEW_COUNT - 1);

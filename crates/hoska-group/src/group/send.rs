@@ -61,8 +61,8 @@ impl Group {
     ) -> Result<KeySelection, AuthorError> {
         if self.lacks_log_entries(local.log) {
             let (changes, logs) = (self.collect_changes(), std::slice::from_ref(local.log));
-            let keys =
-                Evaluation::new(&self.ledger, &changes, logs).find_member_keys(local.to_author());
+            let keys = Evaluation::new(&self.change_log, &changes, logs)
+                .find_member_keys(local.to_author());
             return keys.map(|_| KeySelection::Rotate).ok_or(Rejection::NotLive.into());
         }
         if !self.is_live(local.to_author()) {
@@ -144,7 +144,7 @@ impl Group {
         let frontier = self.get_frontier();
         let changes = self.dag.merge_changes(&frontier.heads);
         let mut keys = frontier.keys.iter().map(|key| &self.dag[key.index]);
-        keys.find(|key| self.ledger.has_all_but_cutoffs(&key.changes, &changes))
+        keys.find(|key| self.change_log.has_all_but_cutoffs(&key.changes, &changes))
     }
 
     /// Returns true if a membership event of this device would be under another user's key.

@@ -62,7 +62,7 @@ impl Group {
             group: self.id,
             head: heads.map(|node| (node.epoch, node.id)).max()?.1,
             change_count: self.count_changes() as u64,
-            grants: self.ledger.list_last_grants(user, RemovalReport::MAX_GRANT_COUNT),
+            grants: self.change_log.list_last_grants(user, RemovalReport::MAX_GRANT_COUNT),
             is_void: self.find_dropped_user(user).is_some(),
         })
     }
@@ -71,7 +71,7 @@ impl Group {
     pub fn supersedes_report(&self, user: UserId, report: &RemovalReport) -> bool {
         self.contains(report.head)
             || self
-                .ledger
+                .change_log
                 .list_last_grants(user, 1)
                 .first()
                 .is_none_or(|id| !report.grants.contains(id))
@@ -81,7 +81,7 @@ impl Group {
     /// that user.
     pub fn can_remove(&self, author: UserId, target: UserId) -> bool {
         let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         author == target
             || self.is_successor(author)
             || (!self.info.is_direct && evaluation.can_remove(author, target))
@@ -89,19 +89,19 @@ impl Group {
 
     /// Counts the grants of `user`, void or not, less its restorations.
     pub fn count_plain_grants(&self, user: UserId) -> usize {
-        self.ledger.count_plain_grants(user)
+        self.change_log.count_plain_grants(user)
     }
 
     /// Counts the removals and leaves of `user`, void or not.
     pub fn count_removals(&self, user: UserId) -> usize {
-        self.ledger.count_removals(user)
+        self.change_log.count_removals(user)
     }
 
     /// Lists the current and former members: those with the latest removal or leave first, then admins.
     pub fn list_users_by_last_removal(&self) -> Vec<UserId> {
         let mut users = Vec::from_iter(self.iter_granted_users());
         users.sort_by_cached_key(|&user| {
-            std::cmp::Reverse((self.ledger.find_last_removal(user), self.is_admin(user)))
+            std::cmp::Reverse((self.change_log.find_last_removal(user), self.is_admin(user)))
         });
         users
     }
@@ -112,7 +112,7 @@ impl Group {
         let owners = key.view.members.iter().filter(|member| {
             member.log.is_live(device)
                 || self
-                    .ledger
+                    .change_log
                     .iter_known_logs(member.user)
                     .any(|(_, log)| log.is_live(device) && member.log.to_union(log).is_live(device))
         });

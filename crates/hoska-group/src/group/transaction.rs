@@ -58,7 +58,7 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let view = if logs.is_empty() {
             group.evaluate_view(&changes)
         } else {
-            Evaluation::new(&group.ledger, &changes, &logs).build_view().into()
+            Evaluation::new(&group.change_log, &changes, &logs).build_view().into()
         };
         view.find_index(self.local.to_author()).ok_or(Rejection::NotLive)?;
 

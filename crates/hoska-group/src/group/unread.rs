@@ -30,7 +30,7 @@ impl Group {
         unreadable_keys: &[Envelope],
     ) -> UnreadKeys {
         let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.ledger, &changes, &[]);
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         let first_epoch = evaluation.find_readmission_epoch(decider.user);
         let grants = evaluation.list_unended_grants(decider.user);
         let concurrent = self.dag.iter_nodes().filter(|node| {
@@ -69,7 +69,7 @@ impl Group {
             }
             let has_device = || {
                 let past = self.dag.merge_changes(&applied);
-                Evaluation::new(&self.ledger, &past, &[]).find_member_keys(device).is_some()
+                Evaluation::new(&self.change_log, &past, &[]).find_member_keys(device).is_some()
             };
             if is_past_known && (self.is_in_frontier(key.id()) || !has_device()) {
                 selected.insert((key.header().epoch, key.id()));
@@ -113,7 +113,7 @@ impl Group {
         last_seen: &mut Vec<LastSeen>,
     ) {
         let changes = self.collect_changes();
-        let epoch = Evaluation::new(&self.ledger, &changes, &[]).find_first_live_epoch(decider);
+        let epoch = Evaluation::new(&self.change_log, &changes, &[]).find_first_live_epoch(decider);
         let Some(id) = epoch.checked_sub(1).and_then(|it| self.select_bound_key(it)) else {
             return;
         };

@@ -37,7 +37,7 @@ impl DeviceTable {
     }
 
     /// Returns the revocations that count against an entry or grant of `signer`, or `None` if the
-    /// signer's links in its past are void. Later links do not count, so they revive nothing.
+    /// signer's links in its past are void. Later links do not count, so they reactivate nothing.
     pub(crate) fn list_signer_revocations(
         &self,
         signer: DeviceId,

@@ -13,18 +13,18 @@ use crate::control::Role;
 use crate::identity::{Author, DeviceId, Generation, LastSeen, UserId, UserLog};
 use crate::index_set::IndexSet;
 
-/// A position in [`Ledger::changes`]. It depends on arrival order, so no rule may compare two.
+/// A position in [`ChangeLog::changes`]. It depends on arrival order, so no rule may compare two.
 pub(super) type ChangeIndex = usize;
 
 /// Orders grants from the most senior: by causal depth, then event ID, then operation index.
 pub(super) type Rank = (Epoch, EventId, usize);
 
-/// The create event is the first change of every ledger.
+/// The create event is the first change of every change log.
 pub(super) const CREATE_INDEX: ChangeIndex = 0;
 
 /// Every applied change of one group.
 #[derive(Clone, Debug)]
-pub(crate) struct Ledger {
+pub(crate) struct ChangeLog {
     pub(super) group: Topic,
     /// In the order of application, which is topological.
     pub(super) changes: Vec<Change>,
@@ -117,7 +117,7 @@ pub(super) struct Grant {
     pub(super) name: Arc<str>,
 }
 
-impl Ledger {
+impl ChangeLog {
     pub(crate) fn new(group: Topic) -> Self {
         Self {
             group,

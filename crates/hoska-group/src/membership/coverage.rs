@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use super::objection::{Exclusion, Origin};
 use crate::identity::{DeviceTable, Revocation, UserLog};
 use crate::index_set::IndexSet;
-use crate::membership::change_log::{ChangeIndex, Ledger};
+use crate::membership::change_log::{ChangeIndex, ChangeLog};
 
 pub(super) struct Coverage<'a> {
-    ledger: &'a Ledger,
+    change_log: &'a ChangeLog,
     past: &'a IndexSet,
     log: UserLog,
     table: DeviceTable,
@@ -20,13 +20,13 @@ impl<'a> Coverage<'a> {
     /// A head counts if `is_admissible` accepts it and the revocations of its own signer cover it.
     /// Otherwise a stolen device could list a head, and release it after its revocation.
     pub(super) fn new(
-        ledger: &'a Ledger,
+        change_log: &'a ChangeLog,
         past: &'a IndexSet,
         log: UserLog,
         is_admissible: impl Fn(ChangeIndex) -> bool,
     ) -> Self {
         let table = log.build_device_table();
-        let mut coverage = Self { ledger, past, table, log, heads: BTreeMap::new() };
+        let mut coverage = Self { change_log, past, table, log, heads: BTreeMap::new() };
         // A depth-first traversal. A revocation on the stack has no heads, so a cycle gets none.
         let (mut roots, mut stack) =
             (Vec::from_iter(coverage.table.iter_revocations()), Vec::new());
@@ -43,9 +43,9 @@ impl<'a> Coverage<'a> {
                 stack.extend([revocation, next]);
                 continue;
             }
-            let heads = coverage.log.iter_heads(index, ledger.group);
+            let heads = coverage.log.iter_heads(index, change_log.group);
             let mut heads =
-                Vec::from_iter(heads.filter_map(|id| ledger.change_indices.get(id).copied()));
+                Vec::from_iter(heads.filter_map(|id| change_log.change_indices.get(id).copied()));
             heads.retain(|&head| {
                 is_admissible(head)
                     && revocations.iter().all(|other| coverage.is_covered(head, other.index, true))
@@ -57,19 +57,20 @@ impl<'a> Coverage<'a> {
 
     /// Lists the entries that exclude the device that authored `change` and do not cover `change`.
     pub(super) fn list_objections(&self, change: ChangeIndex) -> Vec<Exclusion> {
-        let (ledger, author) = (self.ledger, self.ledger.changes[change].author);
+        let (change_log, author) = (self.change_log, self.change_log.changes[change].author);
         // A reset links the kept devices again, so their later revocations count too.
         let is_counted = |link| {
-            let mut logs = ledger.iter_logs(author.user, &ledger.changes[change].past).rev();
+            let mut logs =
+                change_log.iter_logs(author.user, &change_log.changes[change].past).rev();
             self.log.is_reset(link) || logs.any(|(_, log)| self.log.is_entry_in(link, log))
         };
         let entries = self.log.list_exclusions(&self.table, author.device, is_counted).into_iter();
         // Release 0.1.0 could void only grants, so its heads do not list other changes.
-        let needs_head = ledger.changes[change].granted_role.is_some();
+        let needs_head = change_log.changes[change].granted_role.is_some();
         entries
             .filter(|&(index, is_direct)| !self.is_covered(change, index, is_direct))
             .filter(|&(index, _)| needs_head || !self.precedes_carriers(change, index))
-            .map(|(index, _)| ledger.describe_entry(&self.log, index, self.past))
+            .map(|(index, _)| change_log.describe_entry(&self.log, index, self.past))
             .collect()
     }
 
@@ -80,20 +81,20 @@ impl<'a> Coverage<'a> {
     /// An entry without cutoffs covers what precedes *every* event that carries it, so that a
     /// backdated carrier can suspend a change but never admit one.
     fn is_covered(&self, change: ChangeIndex, index: usize, is_direct: bool) -> bool {
-        let follows = |&later: &ChangeIndex| self.ledger.precedes(change, later);
-        if self.log.find_cutoffs(index, self.ledger.group).is_some() {
+        let follows = |&later: &ChangeIndex| self.change_log.precedes(change, later);
+        if self.log.find_cutoffs(index, self.change_log.group).is_some() {
             return is_direct && self.heads.get(&index).into_iter().flatten().any(follows);
         }
         self.precedes_carriers(change, index)
     }
 
     fn precedes_carriers(&self, change: ChangeIndex, index: usize) -> bool {
-        let carriers = self.ledger.describe_entry(&self.log, index, self.past).carriers;
-        carriers.iter().all(|&carrier| self.ledger.precedes(change, carrier))
+        let carriers = self.change_log.describe_entry(&self.log, index, self.past).carriers;
+        carriers.iter().all(|&carrier| self.change_log.precedes(change, carrier))
     }
 }
 
-impl Ledger {
+impl ChangeLog {
     /// Describes the revocation or reset at `index` of `log`.
     pub(super) fn describe_entry(&self, log: &UserLog, index: usize, past: &IndexSet) -> Exclusion {
         let user = log.user_id();

@@ -72,12 +72,12 @@ impl Evaluation<'_> {
 
     /// Returns the cutoffs of each entry that excludes the device since its last link.
     fn list_device_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
-        let (ledger, mut causes) = (self.ledger, Vec::new());
+        let (change_log, mut causes) = (self.change_log, Vec::new());
         for log in self.list_generations(author.user).iter().rev() {
             let table = log.build_device_table();
             for (index, is_direct) in log.list_exclusions(&table, author.device, |_| true) {
-                let exclusion = ledger.describe_entry(log, index, self.past);
-                causes.push(match log.find_cutoffs(index, ledger.group) {
+                let exclusion = change_log.describe_entry(log, index, self.past);
+                causes.push(match log.find_cutoffs(index, change_log.group) {
                     Some(cutoffs) if is_direct => {
                         let messages = cutoffs.flat_map(|cutoff| &cutoff.last_seen);
                         let last_seen = select_device(messages, author.device);
@@ -99,7 +99,7 @@ impl Evaluation<'_> {
     /// A removal counts if it ends a grant that is not void, and no such grant follows it. If concurrent
     /// branches end each other's regrants, a grant follows every removal, and the last removals count.
     fn list_removal_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
-        let (ledger, user) = (self.ledger, author.user);
+        let (change_log, user) = (self.change_log, author.user);
         let grants = self.iter_grants(user).map(|grant| grant.change);
         let grants: Vec<_> = grants.filter(|&grant| !self.is_void(grant)).collect();
         if grants.is_empty() {
@@ -108,7 +108,7 @@ impl Evaluation<'_> {
         let removals = grants.iter().flat_map(|&grant| self.iter_ending_removals(user, grant));
         let removals = BTreeMap::from_iter(removals.map(|removal| (removal.change, removal)));
         let is_followed = |removal: ChangeIndex, changes: &[ChangeIndex]| {
-            changes.iter().any(|&later| later != removal && ledger.precedes(removal, later))
+            changes.iter().any(|&later| later != removal && change_log.precedes(removal, later))
         };
         let indices = Vec::from_iter(removals.keys().copied());
         let are_all_followed = indices.iter().all(|&removal| is_followed(removal, &grants));
@@ -121,10 +121,10 @@ impl Evaluation<'_> {
     }
 
     fn list_cutoffs_of_removal(&mut self, removal: &RemovalRecord, author: Author) -> Vec<Cutoff> {
-        let (ledger, user) = (self.ledger, author.user);
+        let (change_log, user) = (self.change_log, author.user);
         match &removal.last_seen {
-            None => self.list_decided_cutoffs(&ledger.describe_removal(user, removal), author),
-            Some(last_seen) if ledger.changes[removal.change].author.user == user => {
+            None => self.list_decided_cutoffs(&change_log.describe_removal(user, removal), author),
+            Some(last_seen) if change_log.changes[removal.change].author.user == user => {
                 let last_seen = select_device(last_seen.iter(), author.device);
                 vec![Cutoff { last_seen, ..Cutoff::default() }]
             }
@@ -135,12 +135,12 @@ impl Evaluation<'_> {
     /// A user whose grants are all void may have joined before the exclusions that void them. Their
     /// cutoffs therefore divide its messages too, and its own removals can mark further ones.
     fn list_void_grant_cutoffs(&mut self, author: Author) -> Vec<Vec<Cutoff>> {
-        let (ledger, user) = (self.ledger, author.user);
+        let (change_log, user) = (self.change_log, author.user);
         let (mut objections, mut removals) = (BTreeMap::new(), BTreeMap::new());
         for grant in self.iter_grants(user) {
             removals
                 .extend(self.iter_ending_removals(user, grant.change).map(|it| (it.change, it)));
-            for change in ledger.iter_authority_chain(grant.change) {
+            for change in change_log.iter_authority_chain(grant.change) {
                 let sustained = self.list_sustained_objections(change).into_iter();
                 objections.extend(sustained.map(|it| ((it.user, it.id), it)));
             }
@@ -168,12 +168,16 @@ impl Evaluation<'_> {
 
     /// Returns true if a cutoff or ratification that is not void names and follows `exclusion`.
     fn has_decision(&mut self, exclusion: &Exclusion) -> bool {
-        let (ledger, past) = (self.ledger, self.past);
-        let ratifications = ledger.get_record(exclusion.user).ratifications.iter().filter(|it| {
-            past.contains(it.change)
-                && it.exclusions.contains(&exclusion.id)
-                && exclusion.carriers.iter().any(|&carrier| ledger.precedes(carrier, it.change))
-        });
+        let (change_log, past) = (self.change_log, self.past);
+        let ratifications =
+            change_log.get_record(exclusion.user).ratifications.iter().filter(|it| {
+                past.contains(it.change)
+                    && it.exclusions.contains(&exclusion.id)
+                    && exclusion
+                        .carriers
+                        .iter()
+                        .any(|&carrier| change_log.precedes(carrier, it.change))
+            });
         let cutoffs = self.iter_cutoffs(exclusion).map(|cutoff| cutoff.change);
         cutoffs.chain(ratifications.map(|it| it.change)).any(|change| !self.is_void(change))
     }
@@ -195,17 +199,17 @@ impl Evaluation<'_> {
 
     fn build_cutoff(&self, change: ChangeIndex, last_seen: &[LastSeen], target: Author) -> Cutoff {
         let last_seen = select_device(last_seen.iter(), target.device);
-        let decider = self.ledger.changes[change].author.user;
+        let decider = self.change_log.changes[change].author.user;
         let exempt_below_epoch =
             if last_seen.is_empty() { self.find_admission_epoch(decider, change) } else { 0 };
         Cutoff { last_seen, exempt_below_epoch, ..Cutoff::default() }
     }
 
     /// Returns the first epoch after the earliest grant of `user` that is not ended. A void one
-    /// counts, because the ratification beside a cutoff can revive it.
+    /// counts, because the ratification beside a cutoff can reactivate it.
     pub(crate) fn find_readmission_epoch(&mut self, user: UserId) -> Epoch {
         let grants = self.list_unended_grants(user).into_iter();
-        grants.map(|grant| self.ledger.changes[grant].epoch + 1).min().unwrap_or(0)
+        grants.map(|grant| self.change_log.changes[grant].epoch + 1).min().unwrap_or(0)
     }
 
     pub(crate) fn list_unended_grants(&self, user: UserId) -> Vec<ChangeIndex> {
@@ -215,14 +219,14 @@ impl Evaluation<'_> {
 
     /// Returns the first epoch of the membership that `user` had when it authored `change`.
     fn find_admission_epoch(&self, user: UserId, change: ChangeIndex) -> Epoch {
-        let past = &self.ledger.changes[change].past;
-        Evaluation::new(self.ledger, past, &[]).find_first_live_epoch(user)
+        let past = &self.change_log.changes[change].past;
+        Evaluation::new(self.change_log, past, &[]).find_first_live_epoch(user)
     }
 
     /// Returns the first epoch after the most senior live grant of `user`, or 0.
     pub(crate) fn find_first_live_epoch(&mut self, user: UserId) -> Epoch {
         let grants = self.list_live_grants(user);
-        grants.first().map_or(0, |grant| self.ledger.changes[grant.change].epoch + 1)
+        grants.first().map_or(0, |grant| self.change_log.changes[grant.change].epoch + 1)
     }
 }
 

@@ -35,12 +35,13 @@ pub struct Decision {
     pub lacks_ratification: bool,
     pub(crate) ratified: Vec<ExclusionId>,
     pub(crate) cut_off: Vec<ExclusionId>,
-    /// Whether the ratification accepts an admin grant that it is too junior to revive.
+    /// Whether the ratification accepts an admin grant that it is too junior to reactivate.
     pub(crate) has_senior_grant: bool,
     /// The provisional cutoffs outside the frontier that it replaces, and must therefore follow.
     replaced_cutoffs: Vec<EventId>,
     /// The user's exclusions outside the frontier that await a ratification too, and those of admins whom
-    /// this one cannot revive. It is final for its own exclusions, so it must not omit a change for those.
+    /// this one cannot reactivate. It is final for its own exclusions, so it must not omit a change
+    /// for those.
     deferred: Vec<ExclusionId>,
 }
 
@@ -58,7 +59,7 @@ pub(crate) struct RatificationPlan {
     pub(crate) required: Vec<EventId>,
     pub(crate) restorations: Vec<Amendment>,
     /// The grants of those users.
-    pub(crate) revived_grants: Vec<EventId>,
+    pub(crate) reactivated_grants: Vec<EventId>,
     /// The role that each of those users has if every accepted change stands.
     pub(crate) roles: BTreeMap<UserId, Role>,
     rejected: Vec<ChangeIndex>,
@@ -78,7 +79,7 @@ impl<'a> Evaluation<'a> {
         let authority = self.find_admin_grant(decider).map(|grant| grant.change);
         let mut decisions = Vec::new();
         for &user in
-            self.ledger.users.keys().filter(|&&user| authority.is_some() || user == decider)
+            self.change_log.users.keys().filter(|&&user| authority.is_some() || user == decider)
         {
             let mut decision = Decision {
                 user,
@@ -99,7 +100,7 @@ impl<'a> Evaluation<'a> {
                         && let Some(cutoff) = self.find_abandoned_cutoff(&exclusion, frontier)
                     {
                         decision.cut_off.push(exclusion.id);
-                        decision.replaced_cutoffs.push(self.ledger.changes[cutoff].id);
+                        decision.replaced_cutoffs.push(self.change_log.changes[cutoff].id);
                     }
                     continue;
                 }
@@ -140,35 +141,37 @@ impl<'a> Evaluation<'a> {
         decisions: &[Decision],
         distrusted: &[EventId],
     ) -> RatificationPlan {
-        let (ledger, mut lenient) = (self.ledger, self.relax(decisions, distrusted));
+        let (change_log, mut lenient) = (self.change_log, self.relax(decisions, distrusted));
         let mut plan = RatificationPlan::default();
         for decision in decisions.iter().filter(|decision| !decision.ratified.is_empty()) {
             let suspended = self.list_suspended(decision.user, &mut lenient);
-            plan.required.extend(suspended.into_iter().map(|change| ledger.changes[change].id));
-            let changes = ledger.iter_changes_by(decision.user, self.past);
+            plan.required.extend(suspended.into_iter().map(|change| change_log.changes[change].id));
+            let changes = change_log.iter_changes_by(decision.user, self.past);
             plan.rejected.extend(
                 changes.filter(|&change| !lenient.list_sustained_objections(change).is_empty()),
             );
         }
-        let revives_nothing = plan.required.is_empty();
+        let reactivates_nothing = plan.required.is_empty();
         plan.required.extend(decisions.iter().flat_map(|decision| &decision.replaced_cutoffs));
-        if revives_nothing {
+        if reactivates_nothing {
             return plan;
         }
-        for &user in ledger.users.keys() {
-            // Whoever applies the ratification must have the removals that end a revived grant. Only a
-            // removal in the frontier gets a cutoff, and a grant that stays void brings in none.
+        for &user in change_log.users.keys() {
+            // Whoever applies the ratification must have the removals that end a reactivated grant.
+            // Only a removal in the frontier gets a cutoff, and a grant that stays void brings in
+            // none.
             for grant in self.iter_grants(user) {
                 if self.is_void(grant.change) && !lenient.is_void(grant.change) {
                     let removals = self.iter_ending_removals(user, grant.change);
-                    plan.required.extend(removals.map(|removal| ledger.changes[removal.change].id));
+                    plan.required
+                        .extend(removals.map(|removal| change_log.changes[removal.change].id));
                 }
             }
             if let Some(dropped) = self.find_dropped_user(user)
                 && let Some(grant) = lenient.list_live_grants(user).first()
             {
-                plan.required.push(ledger.changes[grant.change].id);
-                plan.revived_grants.push(ledger.changes[grant.change].id);
+                plan.required.push(change_log.changes[grant.change].id);
+                plan.reactivated_grants.push(change_log.changes[grant.change].id);
                 plan.restorations.push(Amendment::Restore { user, since: dropped.missed_since });
                 let admin_grant = lenient.find_admin_grant(user);
                 plan.roles.insert(user, admin_grant.map_or(Role::Member, |_| Role::Admin));
@@ -182,10 +185,11 @@ impl<'a> Evaluation<'a> {
     /// A grant is exempt from a concurrent one whose author it knew as excluded. If that one has been
     /// ratified since, it would have ended or demoted the grant, and no later event can make it do so.
     pub(crate) fn list_repeated_exclusions(&mut self, decider: UserId) -> Vec<Amendment> {
-        let (ledger, past, mut items) = (self.ledger, self.past, Vec::new());
-        let authority = self.find_admin_grant(decider).filter(|_| !ledger.exempt_grants.is_empty());
-        let Some(rank) = authority.map(|grant| ledger.get_rank(grant)) else { return items };
-        for (&user, record) in &ledger.users {
+        let (change_log, past, mut items) = (self.change_log, self.past, Vec::new());
+        let authority =
+            self.find_admin_grant(decider).filter(|_| !change_log.exempt_grants.is_empty());
+        let Some(rank) = authority.map(|grant| change_log.get_rank(grant)) else { return items };
+        for (&user, record) in &change_log.users {
             let grants = self.list_live_grants(user);
             let admin_grants = grants.iter().filter(|it| self.get_role(user, it) == Role::Admin);
             let admin_grants = Vec::from_iter(admin_grants.copied());
@@ -193,8 +197,8 @@ impl<'a> Evaluation<'a> {
                 let mut is_exempt = |grant: &&Grant| {
                     record.removals.iter().any(|removal| {
                         removal.is_demotion == is_demotion
-                            && ledger.exempt_grants.contains(&(removal.change, grant.change))
-                            && ledger.changes[removal.change].author.user != user
+                            && change_log.exempt_grants.contains(&(removal.change, grant.change))
+                            && change_log.changes[removal.change].author.user != user
                             && past.contains(removal.change)
                             && !self.is_void(removal.change)
                     })
@@ -218,10 +222,10 @@ impl<'a> Evaluation<'a> {
     pub(crate) fn collect_undecided(&self) -> BTreeSet<ExclusionId> {
         let mut lenient = self.to_lenient(Leniency::default());
         let mut exclusions = BTreeSet::new();
-        // Each pass can revive an admin, whose own exclusion then awaits a ratification too.
+        // Each pass can reactivate an admin, whose own exclusion then awaits a ratification too.
         loop {
             let previous_count = exclusions.len();
-            for &user in self.ledger.users.keys() {
+            for &user in self.change_log.users.keys() {
                 let open = lenient.list_open_exclusions(user).into_iter();
                 let undecided = open.filter(|exclusion| {
                     lenient.awaits_ratification(exclusion)
@@ -241,14 +245,16 @@ impl<'a> Evaluation<'a> {
     /// arrives with the user, whose excluded devices then never had a key, unless a concurrent grant
     /// that stands has given them one.
     pub(super) fn is_entry_open(&mut self, exclusion: &Exclusion) -> bool {
-        let (ledger, past, Exclusion { user, carriers, .. }) = (self.ledger, self.past, exclusion);
+        let (change_log, past, Exclusion { user, carriers, .. }) =
+            (self.change_log, self.past, exclusion);
         let follows_log = |&carrier: &ChangeIndex| {
-            let mut logs = ledger.iter_logs(*user, &ledger.changes[carrier].past);
+            let mut logs = change_log.iter_logs(*user, &change_log.changes[carrier].past);
             logs.any(|(earlier, _)| *earlier != carrier)
         };
-        let grants = ledger.get_record(*user).grants.iter().map(|grant| grant.change);
+        let grants = change_log.get_record(*user).grants.iter().map(|grant| grant.change);
         let mut unaware_grants = grants.filter(|&grant| {
-            past.contains(grant) && !carriers.iter().any(|&carrier| ledger.precedes(carrier, grant))
+            past.contains(grant)
+                && !carriers.iter().any(|&carrier| change_log.precedes(carrier, grant))
         });
         carriers.iter().all(follows_log) || unaware_grants.any(|grant| !self.is_void(grant))
     }
@@ -258,23 +264,26 @@ impl<'a> Evaluation<'a> {
         &self,
         exclusion: &'b Exclusion,
     ) -> impl Iterator<Item = &'a CutoffRecord> + use<'a, 'b> {
-        let (ledger, past) = (self.ledger, self.past);
-        ledger.get_record(exclusion.user).cutoffs.iter().filter(move |cutoff| {
+        let (change_log, past) = (self.change_log, self.past);
+        change_log.get_record(exclusion.user).cutoffs.iter().filter(move |cutoff| {
             past.contains(cutoff.change)
                 && cutoff.exclusions.contains(&exclusion.id)
-                && exclusion.carriers.iter().any(|&carrier| ledger.precedes(carrier, cutoff.change))
+                && exclusion
+                    .carriers
+                    .iter()
+                    .any(|&carrier| change_log.precedes(carrier, cutoff.change))
         })
     }
 
     /// Returns true if `change` is void by an exclusion whose decider has not accepted it. Until then,
     /// it may have been saved before that exclusion.
     pub(super) fn is_rejected(&mut self, change: ChangeIndex) -> bool {
-        let ledger = self.ledger;
-        ledger.iter_authority_chain(change).any(|change| {
+        let change_log = self.change_log;
+        change_log.iter_authority_chain(change).any(|change| {
             self.list_sustained_objections(change).iter().any(|objection| {
                 // Nobody ratifies for a user without the admin role, but a cutoff shows what was saved.
                 let is_unseen = |cutoff: &CutoffRecord| {
-                    cutoff.is_final && !ledger.precedes(change, cutoff.change)
+                    cutoff.is_final && !change_log.precedes(change, cutoff.change)
                 };
                 self.is_ratified(objection)
                     || self.iter_cutoffs(objection).any(is_unseen)
@@ -294,17 +303,17 @@ impl<'a> Evaluation<'a> {
         decision: &Decision,
         distrusted: &[EventId],
     ) -> Vec<UserId> {
-        let ledger = self.ledger;
+        let change_log = self.change_log;
         let is_dependent = |&user: &UserId| {
             self.iter_grants(user).any(|grant| {
-                let iter_changes = || ledger.iter_authority_chain(grant.change);
-                iter_changes().all(|change| !distrusted.contains(&ledger.changes[change].id))
+                let iter_changes = || change_log.iter_authority_chain(grant.change);
+                iter_changes().all(|change| !distrusted.contains(&change_log.changes[change].id))
                     && iter_changes()
                         .flat_map(|change| self.list_sustained_objections(change))
                         .any(|objection| decision.cut_off.contains(&objection.id))
             })
         };
-        let users = ledger.users.keys().copied().filter(|&user| user != decision.user);
+        let users = change_log.users.keys().copied().filter(|&user| user != decision.user);
         users.filter(is_dependent).collect()
     }
 
@@ -322,17 +331,18 @@ impl<'a> Evaluation<'a> {
     ) -> Vec<ChangeIndex> {
         let mut lenient = self.relax(std::slice::from_ref(decision), distrusted);
         let mut changes = self.list_suspended(decision.user, &mut lenient);
-        changes.retain(|&change| !self.ledger.can_ratify(authority, change));
+        changes.retain(|&change| !self.change_log.can_ratify(authority, change));
         changes
     }
 
-    /// An admin whose grant `decision` accepts but cannot revive never gets a ratification of its own.
-    /// So `decision` also ignores that admin's exclusions, and grants the users whom it has added.
+    /// An admin whose grant `decision` accepts but cannot reactivate never gets a ratification of
+    /// its own. So `decision` also ignores that admin's exclusions, and grants the users whom it
+    /// has added.
     fn defer_exclusions_of_void_admins(&mut self, decision: &mut Decision, distrusted: &[EventId]) {
         loop {
             let previous_count = decision.deferred.len();
             let mut lenient = self.relax(std::slice::from_ref(decision), distrusted);
-            for &user in self.ledger.users.keys() {
+            for &user in self.change_log.users.keys() {
                 for exclusion in lenient.list_open_exclusions(user) {
                     if lenient.awaits_ratification(&exclusion)
                         && !self.awaits_ratification(&exclusion)
@@ -351,11 +361,11 @@ impl<'a> Evaluation<'a> {
     /// Lists the standing admin grants by excluded devices of `user` that `authority` is too junior
     /// to ratify. A further carrier of the revocation or reset can still suspend them.
     fn list_exposed_grants(&mut self, user: UserId, authority: ChangeIndex) -> Vec<ChangeIndex> {
-        let ledger = self.ledger;
-        let changes = ledger.iter_changes_by(user, self.past);
+        let change_log = self.change_log;
+        let changes = change_log.iter_changes_by(user, self.past);
         let is_exposed = |&change: &ChangeIndex| {
-            !ledger.can_ratify(authority, change)
-                && self.find_live_device(ledger.changes[change].author).is_none()
+            !change_log.can_ratify(authority, change)
+                && self.find_live_device(change_log.changes[change].author).is_none()
                 && !self.is_void(change)
         };
         changes.filter(is_exposed).collect()
@@ -369,38 +379,39 @@ impl<'a> Evaluation<'a> {
         exclusion: &Exclusion,
         frontier: &IndexSet,
     ) -> Option<ChangeIndex> {
-        let ledger = self.ledger;
+        let change_log = self.change_log;
         let provisional = self.iter_cutoffs(exclusion).filter(|cutoff| !cutoff.is_final);
         let cutoff =
-            provisional.map(|cutoff| cutoff.change).min_by_key(|&it| ledger.changes[it].id)?;
-        let Change { author, authority, .. } = ledger.changes[cutoff];
-        let is_replaced = ledger.users.values().flat_map(|record| &record.cutoffs).any(|other| {
-            !other.is_final
-                && ledger.changes[other.change].author.user == author.user
-                && frontier.contains(other.change)
-                && self.is_void(other.change)
-        });
+            provisional.map(|cutoff| cutoff.change).min_by_key(|&it| change_log.changes[it].id)?;
+        let Change { author, authority, .. } = change_log.changes[cutoff];
+        let is_replaced =
+            change_log.users.values().flat_map(|record| &record.cutoffs).any(|other| {
+                !other.is_final
+                    && change_log.changes[other.change].author.user == author.user
+                    && frontier.contains(other.change)
+                    && self.is_void(other.change)
+            });
         (!is_replaced && !self.is_void(authority?) && !self.has_final_cutoff(exclusion))
             .then_some(cutoff)
     }
 
     fn has_ratifier(&mut self, change: ChangeIndex) -> bool {
-        let ledger = self.ledger;
-        let mut grants = ledger.users.keys().filter_map(|&user| self.find_admin_grant(user));
-        grants.any(|grant| ledger.can_ratify(grant.change, change))
+        let change_log = self.change_log;
+        let mut grants = change_log.users.keys().filter_map(|&user| self.find_admin_grant(user));
+        grants.any(|grant| change_log.can_ratify(grant.change, change))
     }
 
     fn list_open_exclusions(&mut self, user: UserId) -> Vec<Exclusion> {
-        let (ledger, past) = (self.ledger, self.past);
-        let removals = ledger.get_record(user).removals.iter();
+        let (change_log, past) = (self.change_log, self.past);
+        let removals = change_log.get_record(user).removals.iter();
         let mut exclusions: Vec<_> = removals
             .filter(|removal| removal.last_seen.is_none() && past.contains(removal.change))
-            .map(|removal| ledger.describe_removal(user, removal))
+            .map(|removal| change_log.describe_removal(user, removal))
             .collect();
-        if ledger.iter_logs(user, past).any(|(_, log)| log.has_exclusions()) {
+        if change_log.iter_logs(user, past).any(|(_, log)| log.has_exclusions()) {
             for log in self.list_generations(user).iter() {
                 let entries = log.iter_open_exclusions();
-                let entries = entries.map(|index| ledger.describe_entry(log, index, past));
+                let entries = entries.map(|index| change_log.describe_entry(log, index, past));
                 exclusions.extend(entries.filter(|exclusion| self.is_entry_open(exclusion)));
             }
         }
@@ -421,7 +432,7 @@ impl<'a> Evaluation<'a> {
     fn suspends_succession(&mut self, exclusion: &Exclusion) -> bool {
         self.iter_cutoffs(exclusion).all(|cutoff| !cutoff.is_final)
             && self.iter_grants(exclusion.user).any(|grant| {
-                let Change { author, authority, .. } = self.ledger.changes[grant.change];
+                let Change { author, authority, .. } = self.change_log.changes[grant.change];
                 grant.role == Role::Admin
                     && author.user == exclusion.user
                     && authority.is_some_and(|authority| !self.is_void(authority))
@@ -429,7 +440,7 @@ impl<'a> Evaluation<'a> {
     }
 
     fn is_ratified(&self, exclusion: &Exclusion) -> bool {
-        self.ledger.get_record(exclusion.user).ratifications.iter().any(|ratification| {
+        self.change_log.get_record(exclusion.user).ratifications.iter().any(|ratification| {
             self.past.contains(ratification.change)
                 && ratification.exclusions.contains(&exclusion.id)
         })
@@ -445,7 +456,7 @@ impl<'a> Evaluation<'a> {
     }
 
     fn relax(&self, decisions: &[Decision], distrusted: &[EventId]) -> Self {
-        let indices = distrusted.iter().filter_map(|id| self.ledger.change_indices.get(id));
+        let indices = distrusted.iter().filter_map(|id| self.change_log.change_indices.get(id));
         let ratifying = decisions.iter().filter(|decision| !decision.ratified.is_empty());
         let exclusions =
             ratifying.flat_map(|decision| decision.ratified.iter().chain(&decision.deferred));
@@ -458,7 +469,7 @@ impl<'a> Evaluation<'a> {
 
     /// Lists the changes by `user` that have an objection here and stand in `lenient`.
     fn list_suspended(&mut self, user: UserId, lenient: &mut Self) -> Vec<ChangeIndex> {
-        let changes = self.ledger.iter_changes_by(user, self.past);
+        let changes = self.change_log.iter_changes_by(user, self.past);
         changes
             .filter(|&change| {
                 !lenient.is_void(change) && !self.list_sustained_objections(change).is_empty()
@@ -471,12 +482,12 @@ impl RatificationPlan {
     /// Lists the changes by `user` that a ratification which follows `past` must reject.
     pub(crate) fn list_rejected(
         &self,
-        ledger: &super::Ledger,
+        change_log: &super::ChangeLog,
         user: UserId,
         past: &IndexSet,
     ) -> Vec<EventId> {
-        let changes = ledger.iter_changes_by(user, past);
+        let changes = change_log.iter_changes_by(user, past);
         let rejected = changes.filter(|change| self.rejected.contains(change));
-        rejected.map(|change| ledger.changes[change].id).collect()
+        rejected.map(|change| change_log.changes[change].id).collect()
     }
 }

@@ -9,7 +9,7 @@ use super::objection::Origin;
 use crate::control::Role;
 use crate::identity::{Author, Contact, UserId};
 use crate::index_set::IndexSet;
-use crate::membership::change_log::{ChangeIndex, Grant, Ledger, RemovalRecord};
+use crate::membership::change_log::{ChangeIndex, ChangeLog, Grant, RemovalRecord};
 
 /// A user whose grant is void, or whose removal is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct DroppedUser {
 
 /// The keys that a member has missed after a void grant, removal or leave, and that no restoration covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Absence {
+pub struct MembershipGap {
     /// The member.
     pub user: UserId,
     /// Whether its grant has omitted them only for want of a decision, which has rejected the removal since.
@@ -42,7 +42,7 @@ pub struct Absence {
     pub(crate) since: Vec<EventId>,
 }
 
-impl Ledger {
+impl ChangeLog {
     /// Returns the change after which `cause` makes the user of `grant` miss keys. A cause further up
     /// the authorities can be older than that grant.
     fn to_start(&self, grant: &Grant, cause: ChangeIndex) -> ChangeIndex {
@@ -81,7 +81,7 @@ impl Evaluation<'_> {
         if !self.list_live_grants(user).is_empty() {
             return None;
         }
-        let ledger = self.ledger;
+        let change_log = self.change_log;
         let (mut grants, mut causes) = (Vec::new(), BTreeSet::new());
         for grant in self.iter_grants(user) {
             let removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));
@@ -89,25 +89,28 @@ impl Evaluation<'_> {
                 grants.push(grant);
             }
         }
-        // An earlier grant may have been void through an absence that a later one has not restored.
-        let grant = grants.iter().copied().max_by_key(|grant| ledger.get_rank(grant))?;
+        // An earlier grant may have been void through a membership gap that a later one has not
+        // restored.
+        let grant = grants.iter().copied().max_by_key(|grant| change_log.get_rank(grant))?;
         causes.extend(self.iter_ending_removals(user, grant.change).map(|removal| removal.change));
         let has_undecided_removal = !causes.iter().all(|&removal| self.is_rejected(removal));
         causes.extend(self.list_voiding_changes(grant));
-        let mut starts = Vec::from_iter(causes.iter().map(|&cause| ledger.to_start(grant, cause)));
+        let mut starts =
+            Vec::from_iter(causes.iter().map(|&cause| change_log.to_start(grant, cause)));
         if self.is_void(grant.change) {
             starts.extend(self.list_readmitted_starts(user, grant, &grants));
         }
-        let missed_since = BTreeSet::from_iter(starts.iter().map(|&it| ledger.changes[it].id));
-        let mut causes = Vec::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
+        let missed_since = BTreeSet::from_iter(starts.iter().map(|&it| change_log.changes[it].id));
+        let mut causes =
+            Vec::from_iter(causes.into_iter().map(|cause| change_log.changes[cause].id));
         causes.sort_unstable();
         Some(DroppedUser {
             contact: Contact { name: grant.name.to_string(), log: self.merge_logs(user)? },
             role: self.get_role(user, grant),
-            grant: ledger.changes[grant.change].id,
+            grant: change_log.changes[grant.change].id,
             is_grant_void: self.is_void(grant.change),
             has_undecided_removal,
-            granted_by: ledger.changes[grant.change].author,
+            granted_by: change_log.changes[grant.change].author,
             causes,
             missed_since: missed_since.into_iter().collect(),
         })
@@ -115,11 +118,11 @@ impl Evaluation<'_> {
 
     /// Lists the carriers of the sustained objections to `grant` and its authorities.
     fn list_voiding_changes(&mut self, grant: &Grant) -> Vec<ChangeIndex> {
-        let (ledger, mut causes) = (self.ledger, Vec::new());
-        for change in ledger.iter_authority_chain(grant.change) {
+        let (change_log, mut causes) = (self.change_log, Vec::new());
+        for change in change_log.iter_authority_chain(grant.change) {
             let objections = self.list_sustained_objections(change).into_iter();
             let carriers = objections.flat_map(|objection| objection.carriers);
-            causes.extend(carriers.filter(|&carrier| !ledger.precedes(change, carrier)));
+            causes.extend(carriers.filter(|&carrier| !change_log.precedes(change, carrier)));
         }
         causes
     }
@@ -132,17 +135,17 @@ impl Evaluation<'_> {
         readmission: &Grant,
         grants: &[&Grant],
     ) -> Vec<ChangeIndex> {
-        let (ledger, mut starts) = (self.ledger, Vec::new());
+        let (change_log, mut starts) = (self.change_log, Vec::new());
         for &grant in grants {
             let removals = self.iter_ending_removals(user, grant.change).map(|it| it.change);
             let causes = removals.chain(self.list_voiding_changes(grant));
-            starts.extend(causes.map(|cause| ledger.to_start(grant, cause)));
+            starts.extend(causes.map(|cause| change_log.to_start(grant, cause)));
         }
         starts.retain(|start| {
-            ledger.get_record(user).restorations.iter().any(|(change, since)| {
+            change_log.get_record(user).restorations.iter().any(|(change, since)| {
                 self.past.contains(*change)
-                    && (ledger.precedes(readmission.change, *change)
-                        || ledger.precedes(*change, readmission.change))
+                    && (change_log.precedes(readmission.change, *change)
+                        || change_log.precedes(*change, readmission.change))
                     && since.contains(start)
                     && self.is_void(*change)
             })
@@ -150,24 +153,25 @@ impl Evaluation<'_> {
         starts
     }
 
-    /// Returns the absence of the member `user`. A later valid removal ends its earlier grants too, so
-    /// an absence never spans one.
-    pub(crate) fn find_absence(&mut self, user: UserId) -> Option<Absence> {
-        self.find_absence_after_removal(user).or_else(|| self.find_absence_after_void_grant(user))
+    /// Returns the membership gap of the member `user`. A later valid removal ends its earlier
+    /// grants too, so a membership gap never spans one.
+    pub(crate) fn find_membership_gap(&mut self, user: UserId) -> Option<MembershipGap> {
+        self.find_membership_gap_after_removal(user)
+            .or_else(|| self.find_membership_gap_after_void_grant(user))
     }
 
     /// An admin who does not know that a grant is void can promote its user or update its devices. That
     /// has no restoration. It is never due, because the void grant can be younger than the missed messages.
-    fn find_absence_after_void_grant(&mut self, user: UserId) -> Option<Absence> {
-        let (ledger, live_grants) = (self.ledger, self.list_live_grants(user));
+    fn find_membership_gap_after_void_grant(&mut self, user: UserId) -> Option<MembershipGap> {
+        let (change_log, live_grants) = (self.change_log, self.list_live_grants(user));
         let mut since = BTreeSet::new();
         for grant in self.iter_grants(user) {
             let causes = self.list_voiding_changes(grant);
             let is_unaware = |live: &&Grant| {
-                ledger.precedes(grant.change, live.change)
-                    && causes.iter().all(|&cause| !ledger.precedes(cause, live.change))
+                change_log.precedes(grant.change, live.change)
+                    && causes.iter().all(|&cause| !change_log.precedes(cause, live.change))
             };
-            let changes = causes.iter().map(|&cause| &ledger.changes[cause]);
+            let changes = causes.iter().map(|&cause| &change_log.changes[cause]);
             if self.iter_ending_removals(user, grant.change).next().is_none()
                 && live_grants.iter().any(is_unaware)
                 && !changes.clone().any(|cause| self.is_restored(user, &cause.past))
@@ -176,17 +180,18 @@ impl Evaluation<'_> {
             }
         }
         since.first()?;
-        Some(Absence { user, is_due: false, since: since.into_iter().collect() })
+        Some(MembershipGap { user, is_due: false, since: since.into_iter().collect() })
     }
 
-    fn find_absence_after_removal(&mut self, user: UserId) -> Option<Absence> {
-        let (ledger, mut causes, mut has_void_grant) = (self.ledger, BTreeSet::new(), false);
+    fn find_membership_gap_after_removal(&mut self, user: UserId) -> Option<MembershipGap> {
+        let (change_log, mut causes, mut has_void_grant) =
+            (self.change_log, BTreeSet::new(), false);
         for grant in self.iter_grants(user) {
             let mut removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));
             if removals.iter().all(|removal| self.is_backdated(user, removal)) {
                 removals.retain(|removal| {
-                    ledger.precedes(grant.change, removal.change)
-                        && !self.is_restored(user, &ledger.changes[removal.change].past)
+                    change_log.precedes(grant.change, removal.change)
+                        && !self.is_restored(user, &change_log.changes[removal.change].past)
                 });
                 has_void_grant |= !removals.is_empty() && self.is_void(grant.change);
                 causes.extend(removals.iter().map(|removal| removal.change));
@@ -194,26 +199,29 @@ impl Evaluation<'_> {
         }
         causes.first()?;
         let was_undecided = |grant: &&Grant| {
-            let mut earlier = Evaluation::new(ledger, &ledger.changes[grant.change].past, &[]);
-            let mut known = causes.iter().filter(|&&cause| ledger.precedes(cause, grant.change));
+            let mut earlier =
+                Evaluation::new(change_log, &change_log.changes[grant.change].past, &[]);
+            let mut known =
+                causes.iter().filter(|&&cause| change_log.precedes(cause, grant.change));
             known.any(|&cause| earlier.is_void(cause) && !earlier.is_rejected(cause))
         };
         let is_due = !has_void_grant
             && causes.iter().all(|&cause| self.is_rejected(cause))
             && self.list_live_grants(user).iter().any(was_undecided);
-        let since = BTreeSet::from_iter(causes.into_iter().map(|cause| ledger.changes[cause].id));
-        Some(Absence { user, is_due, since: since.into_iter().collect() })
+        let since =
+            BTreeSet::from_iter(causes.into_iter().map(|cause| change_log.changes[cause].id));
+        Some(MembershipGap { user, is_due, since: since.into_iter().collect() })
     }
 
     /// Returns true if a restoration entitles `user` to a key whose past is `key_past`.
     pub(crate) fn is_restored(&mut self, user: UserId, key_past: &IndexSet) -> bool {
-        let (ledger, record) = (self.ledger, self.ledger.get_record(user));
+        let (change_log, record) = (self.change_log, self.change_log.get_record(user));
         record.restorations.iter().any(|(change, since)| {
             // The restoring admin has not judged a removal that it did not know.
             let is_unknown = |removal: &RemovalRecord| {
                 !removal.is_demotion
                     && key_past.contains(removal.change)
-                    && !ledger.precedes(removal.change, *change)
+                    && !change_log.precedes(removal.change, *change)
             };
             self.past.contains(*change)
                 && !key_past.contains(*change)
@@ -225,16 +233,16 @@ impl Evaluation<'_> {
 
     /// Returns the epoch below which `user` is entitled to no key.
     pub(crate) fn find_first_epoch(&self, user: UserId) -> Option<Epoch> {
-        let epoch = |change: ChangeIndex| self.ledger.changes[change].epoch;
+        let epoch = |change: ChangeIndex| self.change_log.changes[change].epoch;
         let restored =
-            self.ledger.get_record(user).restorations.iter().flat_map(|(_, since)| since);
+            self.change_log.get_record(user).restorations.iter().flat_map(|(_, since)| since);
         let granted = self.iter_grants(user).map(|grant| epoch(grant.change) + 1);
         granted.chain(restored.map(|&cause| epoch(cause))).min()
     }
 
     /// Two leaves of one user do not cover each other, so only its device can discredit a leave.
     fn is_backdated(&mut self, user: UserId, removal: &RemovalRecord) -> bool {
-        if self.ledger.changes[removal.change].author.user != user {
+        if self.change_log.changes[removal.change].author.user != user {
             return self.is_void(removal.change);
         }
         let objections = self.list_sustained_objections(removal.change);

@@ -11,13 +11,13 @@ use super::objection::{Exclusion, Leniency};
 use crate::control::Role;
 use crate::identity::{Author, DeviceKeys, Generation, UserId, UserLog};
 use crate::index_set::IndexSet;
-use crate::membership::change_log::{CREATE_INDEX, ChangeIndex, Grant, Ledger, RemovalRecord};
+use crate::membership::change_log::{CREATE_INDEX, ChangeIndex, ChangeLog, Grant, RemovalRecord};
 
 /// The state that a causally closed set of changes gives, computed on demand.
 pub(crate) struct Evaluation<'a> {
-    pub(super) ledger: &'a Ledger,
+    pub(super) change_log: &'a ChangeLog,
     pub(super) past: &'a IndexSet,
-    /// The logs of an event that the ledger has not recorded.
+    /// The logs of an event that the change log has not recorded.
     extra_logs: &'a [UserLog],
     pub(super) leniency: Leniency,
     generations: BTreeMap<UserId, Rc<[UserLog]>>,
@@ -30,9 +30,13 @@ pub(crate) struct Evaluation<'a> {
 }
 
 impl<'a> Evaluation<'a> {
-    pub(crate) fn new(ledger: &'a Ledger, past: &'a IndexSet, extra_logs: &'a [UserLog]) -> Self {
+    pub(crate) fn new(
+        change_log: &'a ChangeLog,
+        past: &'a IndexSet,
+        extra_logs: &'a [UserLog],
+    ) -> Self {
         Self {
-            ledger,
+            change_log,
             past,
             extra_logs,
             leniency: Leniency::default(),
@@ -47,7 +51,7 @@ impl<'a> Evaluation<'a> {
 
     /// Returns an evaluation of the same past with `leniency`.
     pub(super) fn to_lenient(&self, leniency: Leniency) -> Self {
-        Self { leniency, ..Self::new(self.ledger, self.past, self.extra_logs) }
+        Self { leniency, ..Self::new(self.change_log, self.past, self.extra_logs) }
     }
 
     /// Returns the union of the logs of `user`.
@@ -59,7 +63,7 @@ impl<'a> Evaluation<'a> {
     /// discards earlier revocations, but the changes that those have voided must stay void.
     pub(super) fn list_generations(&mut self, user: UserId) -> Rc<[UserLog]> {
         let merge = || {
-            let recorded = self.ledger.iter_logs(user, self.past).map(|(_, log)| log);
+            let recorded = self.change_log.iter_logs(user, self.past).map(|(_, log)| log);
             let extra = self.extra_logs.iter().filter(|log| log.user_id() == user);
             let mut logs = Vec::from_iter(recorded.chain(extra));
             logs.sort_by_key(|log| log.generation());
@@ -83,14 +87,18 @@ impl<'a> Evaluation<'a> {
     pub(super) fn list_live_grants(&mut self, user: UserId) -> Vec<&'a Grant> {
         let mut grants: Vec<_> =
             self.iter_grants(user).filter(|grant| self.is_grant_live(user, grant.change)).collect();
-        grants.sort_by_key(|grant| self.ledger.get_rank(grant));
+        grants.sort_by_key(|grant| self.change_log.get_rank(grant));
         grants
     }
 
     /// Iterates over the grants of `user`, ended and void ones included.
     pub(super) fn iter_grants(&self, user: UserId) -> impl Iterator<Item = &'a Grant> + use<'a> {
         let past = self.past;
-        self.ledger.get_record(user).grants.iter().filter(move |grant| past.contains(grant.change))
+        self.change_log
+            .get_record(user)
+            .grants
+            .iter()
+            .filter(move |grant| past.contains(grant.change))
     }
 
     /// Returns true if the grant of `user` in the change `grant` is neither ended nor void.
@@ -127,15 +135,16 @@ impl<'a> Evaluation<'a> {
         user: UserId,
         grant: ChangeIndex,
     ) -> impl Iterator<Item = &'a RemovalRecord> + use<'a> {
-        let (ledger, past) = (self.ledger, self.past);
-        let is_root = grant == CREATE_INDEX && user == ledger.get_creator();
+        let (change_log, past) = (self.change_log, self.past);
+        let is_root = grant == CREATE_INDEX && user == change_log.get_creator();
         let resignations = is_root.then(|| {
-            self.resignations.get_or_init(|| ledger.list_resignations(past).into()).clone()
+            self.resignations.get_or_init(|| change_log.list_resignations(past).into()).clone()
         });
-        ledger.get_record(user).removals.iter().rev().filter(move |removal| {
-            let follows = |&resignation: &ChangeIndex| ledger.precedes(resignation, removal.change);
+        change_log.get_record(user).removals.iter().rev().filter(move |removal| {
+            let follows =
+                |&resignation: &ChangeIndex| change_log.precedes(resignation, removal.change);
             past.contains(removal.change)
-                && ledger.ends_grant(removal.change, grant)
+                && change_log.ends_grant(removal.change, grant)
                 && resignations.as_ref().is_none_or(|resignations| resignations.iter().any(follows))
         })
     }
@@ -144,14 +153,14 @@ impl<'a> Evaluation<'a> {
     /// this past: each device's last grants under each authority, and the heads of earlier ones.
     #[cfg(test)]
     pub(crate) fn list_cutoff_heads(&mut self, user: UserId) -> Vec<EventId> {
-        let (ledger, past) = (self.ledger, self.past);
+        let (change_log, past) = (self.change_log, self.past);
         let mut heads = self.collect_counted_heads(user);
         let mut last_grants = BTreeMap::<_, Vec<_>>::new();
-        for (index, change) in ledger.changes.iter().enumerate().rev() {
+        for (index, change) in change_log.changes.iter().enumerate().rev() {
             let is_own_grant = change.granted_role.is_some() && change.author.user == user;
             if is_own_grant && past.contains(index) && !self.is_void(index) {
                 let later = last_grants.entry((change.author, change.authority)).or_default();
-                if later.iter().any(|&later| ledger.precedes(index, later)) {
+                if later.iter().any(|&later| change_log.precedes(index, later)) {
                     heads.remove(&index);
                 } else {
                     later.push(index);
@@ -159,21 +168,22 @@ impl<'a> Evaluation<'a> {
                 }
             }
         }
-        heads.into_iter().map(|head| ledger.changes[head].id).collect()
+        heads.into_iter().map(|head| change_log.changes[head].id).collect()
     }
 
     /// Returns the heads that count for the revocations of `user`. A revoked device can add only
     /// those that its own revocation covers.
     pub(crate) fn list_counted_heads(&mut self, user: UserId) -> Vec<EventId> {
         let heads = self.collect_counted_heads(user);
-        heads.into_iter().map(|head| self.ledger.changes[head].id).collect()
+        heads.into_iter().map(|head| self.change_log.changes[head].id).collect()
     }
 
     fn collect_counted_heads(&mut self, user: UserId) -> BTreeSet<ChangeIndex> {
         let Some(log) = self.merge_logs(user).filter(UserLog::has_exclusions) else {
             return BTreeSet::new();
         };
-        let coverage = Coverage::new(self.ledger, self.past, log, |head| self.past.contains(head));
+        let coverage =
+            Coverage::new(self.change_log, self.past, log, |head| self.past.contains(head));
         coverage.iter_heads().collect()
     }
 }

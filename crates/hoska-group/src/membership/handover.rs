@@ -3,9 +3,9 @@
 use hoska_wire::EventId;
 
 use crate::index_set::IndexSet;
-use crate::membership::change_log::{ChangeIndex, Ledger};
+use crate::membership::change_log::{ChangeIndex, ChangeLog};
 
-impl Ledger {
+impl ChangeLog {
     /// Lists the creator's leaves and demotions of itself that count in `past`.
     ///
     /// One without the recovery key does not count if the creator has acted on a revocation of its

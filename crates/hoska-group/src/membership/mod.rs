@@ -17,10 +17,10 @@ mod recording;
 mod succession;
 mod view;
 
-pub(crate) use crate::membership::change_log::Ledger;
+pub(crate) use crate::membership::change_log::ChangeLog;
 pub use cutoff::Cutoff;
 pub(crate) use decision::RatificationPlan;
 pub use decision::{Decision, SyncProgress};
-pub use dropped::{Absence, DroppedUser};
+pub use dropped::{DroppedUser, MembershipGap};
 pub(crate) use evaluation::Evaluation;
 pub use view::{KeyView, Member, RosterEntry, View};

@@ -64,7 +64,7 @@ impl Evaluation<'_> {
             if let Some(&is_void) = self.void_flags.get(&current) {
                 break is_void;
             }
-            let Some(authority) = self.ledger.changes[current].authority else { break false };
+            let Some(authority) = self.change_log.changes[current].authority else { break false };
             chain.push(current);
             if !self.list_sustained_objections(current).is_empty() {
                 break true;
@@ -89,34 +89,34 @@ impl Evaluation<'_> {
         if let Some(objections) = self.objections.get(&change) {
             return objections.clone();
         }
-        let (ledger, past) = (self.ledger, self.past);
-        let Some(authority) = ledger.changes[change].authority else { return Rc::default() };
-        let user = ledger.changes[change].author.user;
+        let (change_log, past) = (self.change_log, self.past);
+        let Some(authority) = change_log.changes[change].authority else { return Rc::default() };
+        let user = change_log.changes[change].author.user;
         let removals = Vec::from_iter(self.iter_ending_removals(user, authority));
         // What follows a demotion needs no admin role, or it would be invalid.
         let demotions = self.iter_demotions(user, authority);
-        let demotions = demotions.filter(|demotion| !ledger.precedes(demotion.change, change));
+        let demotions = demotions.filter(|demotion| !change_log.precedes(demotion.change, change));
         let mut objections: Vec<_> = (removals.iter().copied().chain(demotions))
-            .filter(|removal| !ledger.precedes(change, removal.change))
-            .map(|removal| ledger.describe_removal(user, removal))
+            .filter(|removal| !change_log.precedes(change, removal.change))
+            .map(|removal| change_log.describe_removal(user, removal))
             .collect();
-        objections.extend(ledger.find_succession_objection(change, past));
+        objections.extend(change_log.find_succession_objection(change, past));
 
         // Once `authority` has ended or a reset has come, only heads in the past of each count.
         // Otherwise a user could keep a grant void until all others are removed, and release a head.
         let is_admissible = |head, generation| {
             let mut resets =
-                ledger.iter_logs(user, past).filter(|(_, log)| log.generation() > generation);
+                change_log.iter_logs(user, past).filter(|(_, log)| log.generation() > generation);
             past.contains(head)
-                && removals.iter().all(|removal| ledger.precedes(head, removal.change))
-                && resets.all(|&(carrier, _)| ledger.precedes(head, carrier))
+                && removals.iter().all(|removal| change_log.precedes(head, removal.change))
+                && resets.all(|&(carrier, _)| change_log.precedes(head, carrier))
         };
-        let own_generation = ledger.compute_generation(user, &ledger.changes[change].past);
+        let own_generation = change_log.compute_generation(user, &change_log.changes[change].past);
         for log in self.list_generations(user).iter() {
             if log.generation() >= own_generation && log.has_exclusions() {
                 let coverage = self.coverages.entry((user, authority, log.generation()));
                 let build = || {
-                    Coverage::new(ledger, past, log.clone(), |head| {
+                    Coverage::new(change_log, past, log.clone(), |head| {
                         is_admissible(head, log.generation())
                     })
                 };
@@ -132,17 +132,17 @@ impl Evaluation<'_> {
             return true;
         }
         let (ratifications, past) =
-            (&self.ledger.get_record(objection.user).ratifications, self.past);
+            (&self.change_log.get_record(objection.user).ratifications, self.past);
         let mut ratifications = ratifications.iter().filter(|next| past.contains(next.change));
         let naming = ratifications.clone().filter(|next| next.exclusions.contains(&objection.id));
         let mut verdicts = naming.map(|next| self.can_overrule(next, change, objection)).peekable();
         // No honest ratification names a removal that is not open, so none would disagree.
         let is_final = |removal: &RemovalRecord| {
             removal.last_seen.is_some()
-                && self.ledger.changes[removal.change].id.0 == objection.id.0
+                && self.change_log.changes[removal.change].id.0 == objection.id.0
         };
         if self.leniency.counts_void_ratifications
-            && !self.ledger.get_record(objection.user).removals.iter().any(is_final)
+            && !self.change_log.get_record(objection.user).removals.iter().any(is_final)
             && verdicts.peek().is_some()
             && verdicts.all(|overrules| overrules)
         {
@@ -162,26 +162,28 @@ impl Evaluation<'_> {
         change: ChangeIndex,
         objection: &Exclusion,
     ) -> bool {
-        let (ledger, user) = (self.ledger, objection.user);
-        let known = &ledger.changes[ratification.change];
+        let (change_log, user) = (self.change_log, objection.user);
+        let known = &change_log.changes[ratification.change];
         let is_superseded = || {
             matches!(objection.origin, Origin::Log(generation)
-                if generation < ledger.compute_generation(user, &known.past))
+                if generation < change_log.compute_generation(user, &known.past))
         };
         let is_by_removed_user = || {
-            let Some(authority) = ledger.changes[change].authority else { return false };
+            let Some(authority) = change_log.changes[change].authority else { return false };
             objection.get_author() == user
-                && Evaluation::new(ledger, &known.past, &[])
+                && Evaluation::new(change_log, &known.past, &[])
                     .iter_ending_removals(user, authority)
-                    .any(|removal| ledger.changes[removal.change].author.user != user)
+                    .any(|removal| change_log.changes[removal.change].author.user != user)
         };
         let ignores_seniority = self.leniency.counts_message_ratifications
-            && ledger.get_record(user).message_ratifications.contains(&ratification.change);
+            && change_log.get_record(user).message_ratifications.contains(&ratification.change);
         change != ratification.change
             && known.past.contains(change)
             && !ratification.rejected.contains(&change)
             && (ignores_seniority
-                || known.authority.is_some_and(|authority| ledger.can_ratify(authority, change)))
+                || known
+                    .authority
+                    .is_some_and(|authority| change_log.can_ratify(authority, change)))
             && (objection.carriers.iter().any(|&carrier| known.past.contains(carrier))
                 || is_superseded()
                 || is_by_removed_user())
@@ -191,7 +193,7 @@ impl Evaluation<'_> {
     fn is_ratification_valid(&mut self, change: ChangeIndex) -> bool {
         if self.valid_ratifications.is_none() {
             self.valid_ratifications = Some(BTreeSet::new());
-            let mut candidates = self.ledger.ratifying_changes.clone();
+            let mut candidates = self.change_log.ratifying_changes.clone();
             candidates.retain(|&candidate| self.past.contains(candidate));
             loop {
                 self.void_flags.clear();

@@ -150,9 +150,9 @@ impl<'a> Evaluation<'a> {
 
     /// Returns true if `author` is an admin that outranks every live admin grant of `target`.
     pub(crate) fn can_remove(&mut self, author: UserId, target: UserId) -> bool {
-        let ledger = self.ledger;
+        let change_log = self.change_log;
         let [author_rank, target_rank] =
-            [author, target].map(|user| Some(ledger.get_rank(self.find_admin_grant(user)?)));
+            [author, target].map(|user| Some(change_log.get_rank(self.find_admin_grant(user)?)));
         author_rank.is_some_and(|rank| target_rank.is_none_or(|other| rank < other))
     }
 
@@ -165,7 +165,7 @@ impl<'a> Evaluation<'a> {
     /// Without this rule, the creator's revoked phone could backdate a leave that voids every later
     /// grant and leaves no admin to repair them.
     pub(crate) fn needs_recovery_key(&self, user: UserId) -> bool {
-        user == self.ledger.get_creator()
+        user == self.change_log.get_creator()
             && self.iter_ending_removals(user, CREATE_INDEX).all(|removal| !removal.is_irrevocable)
     }
 
@@ -187,14 +187,14 @@ impl<'a> Evaluation<'a> {
     fn find_authority(&mut self, user: UserId, authority: EventId) -> Result<&'a Grant, Rejection> {
         let mut grants = self.list_live_grants(user).into_iter();
         grants
-            .find(|grant| self.ledger.changes[grant.change].id == authority)
+            .find(|grant| self.change_log.changes[grant.change].id == authority)
             .ok_or(Rejection::NotLive)
     }
 
     fn find_admin_rank(&mut self, user: UserId, authority: EventId) -> Result<Rank, Rejection> {
         let grant = self.find_authority(user, authority)?;
         (self.get_role(user, grant) == Role::Admin)
-            .then(|| self.ledger.get_rank(grant))
+            .then(|| self.change_log.get_rank(grant))
             .ok_or(Rejection::NotAdmin)
     }
 
@@ -206,7 +206,7 @@ impl<'a> Evaluation<'a> {
     ) -> Result<(), Rejection> {
         let is_senior = |grant: &&Grant| {
             self.get_role(target, grant) == Role::Admin
-                && self.ledger.get_rank(grant) <= author_rank
+                && self.change_log.get_rank(grant) <= author_rank
         };
         if grants.is_empty() {
             Err(Rejection::NotMember(target))

@@ -1,4 +1,4 @@
-//! Adds the operations of a valid control event to the ledger.
+//! Adds the operations of a valid control event to the change log.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,10 +11,10 @@ use crate::control::{ControlEvent, MAX_NAME_LENGTH, Operation, Role};
 use crate::identity::{Contact, UserId, UserLog};
 use crate::index_set::IndexSet;
 use crate::membership::change_log::{
-    Change, ChangeIndex, CutoffRecord, Grant, Ledger, Ratification, RemovalRecord, UserRecord,
+    Change, ChangeIndex, ChangeLog, CutoffRecord, Grant, Ratification, RemovalRecord, UserRecord,
 };
 
-impl Ledger {
+impl ChangeLog {
     /// Records a valid `event` that follows the changes in `past`. Returns the changes of its view.
     pub(crate) fn record(&mut self, event: &ControlEvent, past: Arc<IndexSet>) -> Arc<IndexSet> {
         let (author, operation) = (event.author(), &event.body.operation);

@@ -13,40 +13,41 @@ use crate::amendment::ExclusionId;
 use crate::control::Role;
 use crate::identity::UserId;
 use crate::index_set::IndexSet;
-use crate::membership::change_log::{ChangeIndex, Ledger};
+use crate::membership::change_log::{ChangeIndex, ChangeLog};
 
 impl Evaluation<'_> {
     /// Returns the most senior member, if the group is open and has no admin.
     pub(crate) fn find_successor(&mut self) -> Option<UserId> {
-        let (ledger, past) = (self.ledger, self.past);
+        let (change_log, past) = (self.change_log, self.past);
         let mut ranks = Vec::new();
-        for &user in ledger.users.keys() {
+        for &user in change_log.users.keys() {
             if self.find_admin_grant(user).is_some() {
                 return None;
             }
             let grants = self.list_live_grants(user);
-            ranks.extend(grants.first().map(|grant| (ledger.get_rank(grant), user)));
+            ranks.extend(grants.first().map(|grant| (change_log.get_rank(grant), user)));
         }
-        let is_applied =
-            |id: &EventId| ledger.change_indices.get(id).is_some_and(|&head| past.contains(head));
+        let is_applied = |id: &EventId| {
+            change_log.change_indices.get(id).is_some_and(|&head| past.contains(head))
+        };
         let is_open = !self.is_closed();
         let (_, successor) = ranks.into_iter().min()?;
         (is_open && self.list_admin_heads().iter().all(is_applied)).then_some(successor)
     }
 
     /// Lists the heads in the revocations of current and former admins. A succession follows them
-    /// all, because each could otherwise revive an admin grant when it arrives.
+    /// all, because each could otherwise reactivate an admin grant when it arrives.
     pub(crate) fn list_admin_heads(&self) -> Vec<EventId> {
-        let (ledger, past) = (self.ledger, self.past);
+        let (change_log, past) = (self.change_log, self.past);
         let was_admin =
             |&user: &UserId| self.iter_grants(user).any(|grant| grant.role == Role::Admin);
-        let admins = ledger.iter_granted_users().filter(was_admin);
-        let logs = admins.flat_map(|user| ledger.iter_logs(user, past));
-        logs.flat_map(|(_, log)| log.iter_all_heads(ledger.group)).copied().collect()
+        let admins = change_log.iter_granted_users().filter(was_admin);
+        let logs = admins.flat_map(|user| change_log.iter_logs(user, past));
+        logs.flat_map(|(_, log)| log.iter_all_heads(change_log.group)).copied().collect()
     }
 }
 
-impl Ledger {
+impl ChangeLog {
     /// Returns the objection to `change`, if it is a succession that relies on a resignation which
     /// `past` disowns. It acts like a demotion by the creator.
     pub(super) fn find_succession_objection(

@@ -107,22 +107,22 @@ impl KeyView {
 
 impl Evaluation<'_> {
     pub(super) fn is_closed(&mut self) -> bool {
-        let (ledger, past) = (self.ledger, self.past);
-        ledger.closures.iter().any(|&change| past.contains(change) && !self.is_void(change))
+        let (change_log, past) = (self.change_log, self.past);
+        change_log.closures.iter().any(|&change| past.contains(change) && !self.is_void(change))
     }
 
     /// Evaluates every user.
     pub(crate) fn build_view(&mut self) -> View {
-        let ledger = self.ledger;
+        let change_log = self.change_log;
         let (mut members, mut roster, mut state) = (Vec::new(), Vec::new(), Vec::new());
-        for &user in ledger.users.keys() {
+        for &user in change_log.users.keys() {
             let grants = self.list_live_grants(user);
             let (Some(oldest), Some(newest)) = (grants.first(), grants.last()) else { continue };
             let Some(log) = self.merge_logs(user) else { continue };
             let admin_grant = grants.iter().find(|grant| self.get_role(user, grant) == Role::Admin);
             let (senior, role) =
                 admin_grant.map_or((oldest, Role::Member), |grant| (grant, Role::Admin));
-            let grant = ledger.changes[senior.change].id;
+            let grant = change_log.changes[senior.change].id;
 
             // A user's state is one-byte tags with 32-byte IDs, and then its generation.
             let mut push_item = |tag: u8, id: &[u8; 32]| {
@@ -132,7 +132,7 @@ impl Evaluation<'_> {
             push_item(b'U', &user.0);
             for grant in &grants {
                 let tag = if self.get_role(user, grant) == Role::Admin { b'A' } else { b'M' };
-                push_item(tag, &ledger.changes[grant.change].id.0);
+                push_item(tag, &change_log.changes[grant.change].id.0);
             }
             for device in log.devices() {
                 push_item(if device.is_revoked { b'R' } else { b'L' }, &device.id.0);
@@ -150,8 +150,10 @@ impl Evaluation<'_> {
         roster.shrink_to_fit();
         let (past, is_closed) = (self.past, self.is_closed());
         let mut stands = |change| past.contains(change) && !self.is_void(change);
-        let name = (ledger.renames.iter().filter(|(change, _)| stands(*change)))
-            .max_by_key(|(change, _)| (ledger.changes[*change].epoch, ledger.changes[*change].id))
+        let name = (change_log.renames.iter().filter(|(change, _)| stands(*change)))
+            .max_by_key(|(change, _)| {
+                (change_log.changes[*change].epoch, change_log.changes[*change].id)
+            })
             .map(|(_, name)| name.clone());
         View { members, name, is_closed, roster, state_hash: blake3::hash(&state).into() }
     }

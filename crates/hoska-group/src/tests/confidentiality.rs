@@ -155,7 +155,7 @@ fn joiners_decrypt_no_message_that_preceded_their_grants() {
 }
 
 #[test]
-fn readmitted_member_decrypts_no_message_from_its_absence() {
+fn readmitted_member_decrypts_no_message_from_its_membership_gap() {
     let [mut alice, mut bob] = create_members(["alice", "bob"]);
     let before = alice.send("before");
     alice.remove(&bob).unwrap();
@@ -239,7 +239,7 @@ fn devices_that_a_reset_omits_decrypt_nothing_whatever_they_revoke() {
 }
 
 #[test]
-fn restored_user_decrypts_its_ejection_but_not_a_later_absence() {
+fn restored_user_decrypts_its_ejection_but_not_a_later_membership_gap() {
     let [mut alice, mut bob, mut carol] = create_members(["alice", "bob", "carol"]);
     promote(&mut alice, &mut bob);
     alice.remove(&bob).unwrap();

@@ -134,7 +134,7 @@ fn leave_ends_a_concurrent_promotion() {
 }
 
 #[test]
-fn readmitted_admin_does_not_revive_its_void_grants() {
+fn readmitted_admin_does_not_reactivate_its_void_grants() {
     let [mut alice, mut bob] = create_members(["alice", "bob"]);
     promote(&mut alice, &mut bob);
     alice.remove(&bob).unwrap();

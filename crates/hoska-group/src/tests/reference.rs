@@ -1,5 +1,5 @@
 //! The membership rules of `docs/protocol.md`, written as their recursive definitions over explicit
-//! sets. It shares only the user log with the ledger.
+//! sets. It shares only the user log with the change log.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -55,7 +55,7 @@ fn succession_after_a_disowned_leave_is_void_and_stays_so_after_a_handover() {
 }
 
 #[test]
-fn nobody_succeeds_while_a_missing_head_can_revive_an_admin() {
+fn nobody_succeeds_while_a_missing_head_can_reactivate_an_admin() {
     let [mut alice, mut mallory, mut laptop, mut carol] =
         create_members(["alice", "mallory", "bob", "carol"]);
     promote(&mut alice, &mut laptop);

@@ -1,4 +1,5 @@
-//! Nobody can remove a user whose grant is void, so an expelled author must not revive that grant.
+//! Nobody can remove a user whose grant is void, so an expelled author must not reactivate that
+//! grant.
 
 use super::{Device, create_members};
 use crate::*;
@@ -42,7 +43,7 @@ fn receive_leave(recipient: &mut Device, author: &mut Device) {
 }
 
 #[test]
-fn removed_admin_cannot_revive_a_grant_with_a_withheld_head() {
+fn removed_admin_cannot_reactivate_a_grant_with_a_withheld_head() {
     let [mut alice, mut laptop, mut phone] = grant_from_junior_phone();
     revoke_with_withheld_head(&mut laptop, &mut phone);
     alice.pull(&laptop);
@@ -54,7 +55,7 @@ fn removed_admin_cannot_revive_a_grant_with_a_withheld_head() {
 }
 
 #[test]
-fn removed_admin_cannot_revive_a_grant_by_linking_its_void_device_again() {
+fn removed_admin_cannot_reactivate_a_grant_by_linking_its_void_device_again() {
     let [mut alice, mut laptop, phone] = grant_from_junior_phone();
     laptop.pull(&phone);
     let mut tablet = laptop.link_sibling();
@@ -72,7 +73,7 @@ fn removed_admin_cannot_revive_a_grant_by_linking_its_void_device_again() {
 }
 
 #[test]
-fn admin_that_left_cannot_void_a_grant_and_revive_it_with_a_withheld_head() {
+fn admin_that_left_cannot_void_a_grant_and_reactivate_it_with_a_withheld_head() {
     let [mut alice, mut laptop, mut phone] = grant_from_junior_phone();
     receive_leave(&mut alice, &mut phone);
     revoke_with_withheld_head(&mut laptop, &mut phone);
@@ -84,7 +85,7 @@ fn admin_that_left_cannot_void_a_grant_and_revive_it_with_a_withheld_head() {
 }
 
 #[test]
-fn admin_that_left_cannot_void_a_grant_and_revive_it_with_a_recovery_link() {
+fn admin_that_left_cannot_void_a_grant_and_reactivate_it_with_a_recovery_link() {
     let [mut alice, mut laptop, mut phone] = grant_from_junior_phone();
     receive_leave(&mut alice, &mut phone);
     let mut tablet = laptop.link_sibling();
@@ -104,7 +105,7 @@ fn admin_that_left_cannot_void_a_grant_and_revive_it_with_a_recovery_link() {
 }
 
 #[test]
-fn stolen_device_cannot_revive_a_grant_with_a_withheld_head() {
+fn stolen_device_cannot_reactivate_a_grant_with_a_withheld_head() {
     let [mut laptop, mut phone, mut accomplice] = grant_from_accomplice_device();
     revoke_with_withheld_head(&mut phone, &mut accomplice);
     // The laptop's revocation lists this grant as a head, and so has mallory's in its past.
@@ -151,7 +152,7 @@ fn grants_survive_a_regrant_of_their_author_and_successive_device_replacements()
 }
 
 #[test]
-fn head_that_arrives_after_a_reset_revives_no_grant() {
+fn head_that_arrives_after_a_reset_reactivates_no_grant() {
     let [mut laptop] = create_members(["alice"]);
     let mut phone = laptop.link_sibling();
     let mut tablet = phone.link_sibling();

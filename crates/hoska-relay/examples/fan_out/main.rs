@@ -22,7 +22,7 @@ use hoska_relay::RelayConfig;
 use hoska_relay::provision::Operator;
 use hoska_wire::Class;
 use hoska_wire::frame::{DeviceFrame, Subscription, SubscriptionMode};
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -58,9 +58,9 @@ struct Arguments {
     max_coalescing_delay_ms: u32,
     #[arg(long)]
     shards: Option<NonZeroUsize>,
-    /// Subscribe to each group at one of its homes, and not to all groups at one edge.
+    /// Subscribe to each group at one of its primary replicas, and not to all groups at one edge.
     #[arg(long)]
-    connect_to_homes: bool,
+    connect_to_primaries: bool,
     /// Run one relay with this configuration.
     #[arg(long, hide = true)]
     serve: Option<PathBuf>,
@@ -97,7 +97,7 @@ async fn run_benchmark(arguments: &Arguments) {
             .send(DeviceFrame::Publish { request_id: 0, envelopes, is_repair: false })
             .unwrap();
     }
-    while totals.receipt_count.load(Relaxed) < (groups.len() * HOME_COUNT) as u64 {
+    while totals.receipt_count.load(Relaxed) < (groups.len() * PRIMARY_COUNT) as u64 {
         sleep(Duration::from_millis(10)).await;
     }
     let (subscribers, member_counts) =
@@ -174,12 +174,12 @@ async fn connect_devices(
             (rng.random_range(0..arguments.relays), BTreeMap::<_, Vec<_>>::new());
         for index in rand::seq::index::sample(&mut rng, groups.len(), arguments.groups_per_device) {
             let topic = groups[index].topic;
-            let home =
-                rank_relays(directory, get_partition(&topic))[rng.random_range(0..HOME_COUNT)];
-            let home = directory.relays.iter().position(|relay| relay.id == home).unwrap();
+            let primary =
+                rank_relays(directory, get_partition(&topic))[rng.random_range(0..PRIMARY_COUNT)];
+            let primary = directory.relays.iter().position(|relay| relay.id == primary).unwrap();
             let subscription = Subscription { handle: index as u32, topic, wrap_hint: WRAP_HINT };
             subscriptions
-                .entry(if arguments.connect_to_homes { home } else { edge })
+                .entry(if arguments.connect_to_primaries { primary } else { edge })
                 .or_default()
                 .push(subscription);
             member_counts[index] += 1;

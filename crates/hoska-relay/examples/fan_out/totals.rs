@@ -39,7 +39,7 @@ impl Totals {
             RelayFrame::Receipt { .. } => &self.receipt_count,
             RelayFrame::Refused { .. } => &self.refusal_count,
             RelayFrame::Skipped(_) => &self.skip_count,
-            RelayFrame::Checkpoint { .. } => &self.checkpoint_count,
+            RelayFrame::DigestChanged { .. } => &self.checkpoint_count,
             _ => return,
         };
         counter.fetch_add(1, Relaxed);

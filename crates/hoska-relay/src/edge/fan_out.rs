@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{
-    Handle, HolderVersion, MAX_SHARED_LENGTH, Refusal, RelayFrame, Subscription, SubscriptionMode,
+    Handle, MAX_SHARED_LENGTH, Refusal, RelayFrame, ReplicaVersion, Subscription, SubscriptionMode,
 };
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, Envelope, ShortId, Topic, WrapHint};
@@ -293,7 +293,7 @@ impl Shard {
         topic: &Topic,
         only_connection: Option<ConnectionKey>,
         ids: &[ShortId],
-        versions: &[HolderVersion],
+        versions: &[ReplicaVersion],
         now: Time,
     ) {
         let Some(state) = self.topics.get(topic) else { return };

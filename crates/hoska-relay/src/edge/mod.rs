@@ -155,7 +155,7 @@ impl Endpoint for Shard {
             ShardInput::Broadcast { topic, payload } => {
                 self.deliver_broadcast(&topic, payload, now)
             }
-            ShardInput::Checkpoint { topic, connection, ids, versions } => {
+            ShardInput::DigestChanged { topic, connection, ids, versions } => {
                 self.send_checkpoint(&topic, connection, &ids, &versions, now);
             }
             ShardInput::Response(connection, frame) => self.send_response(connection, &frame, now),

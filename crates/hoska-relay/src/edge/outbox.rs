@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::fragment::Manifest;
-use hoska_wire::frame::{FrontCoded, Handle, HolderVersion, RelayFrame, RequestId};
+use hoska_wire::frame::{FrontCoded, Handle, RelayFrame, ReplicaVersion, RequestId};
 use hoska_wire::{ShortId, codec};
 
 use crate::endpoint::{Time, is_backlog};
@@ -42,8 +42,8 @@ impl SharedFrame {
         Self::encode(1, &RelayFrame::OfferEvent { handle: 0, manifest })
     }
 
-    pub fn encode_checkpoint(versions: Vec<HolderVersion>) -> Self {
-        Self::encode(1, &RelayFrame::Checkpoint { handle: 0, versions })
+    pub fn encode_checkpoint(versions: Vec<ReplicaVersion>) -> Self {
+        Self::encode(1, &RelayFrame::DigestChanged { handle: 0, versions })
     }
 
     pub fn encode_broadcast(payload: Bytes) -> Self {

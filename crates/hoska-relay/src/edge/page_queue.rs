@@ -40,8 +40,8 @@ pub(super) struct PageQueue {
     pub backlog_delay: Duration,
     /// The page queries whose responses have left the shard's queues since the last release.
     pub completion_count: usize,
-    /// A holder has refused a query for overload since the last release.
-    pub is_holder_congested: bool,
+    /// A replica has refused a query for overload since the last release.
+    pub is_replica_congested: bool,
     /// The fraction of a query that the last release has left over.
     release_budget: f64,
 }
@@ -68,7 +68,7 @@ pub(super) fn assign_rank(quota: &mut Quota, query: &DeviceQuery, now: Time) -> 
 impl PageQueue {
     pub fn is_active(&self) -> bool {
         !self.entries.is_empty()
-            || self.is_holder_congested
+            || self.is_replica_congested
             || self.backlog_delay > TARGET_BACKLOG_DELAY
     }
 
@@ -93,12 +93,12 @@ impl PageQueue {
 
     /// Removes the queries to forward in this tick: twice what the uplink took in the last if no
     /// answer waits, and as many at the target delay. Stopping there would leave the uplink idle
-    /// until the holders have answered the next ones.
+    /// until the replicas have answered the next ones.
     pub fn take_released(&mut self) -> Vec<DeviceQuery> {
         let count = BASE_COMPLETION_COUNT + std::mem::take(&mut self.completion_count) as f64;
         let factor = 2.0 - self.backlog_delay.div_duration_f64(TARGET_BACKLOG_DELAY).min(2.0);
         let budget = self.release_budget + factor * count;
-        (self.release_budget, self.is_holder_congested) = (budget.fract(), false);
+        (self.release_budget, self.is_replica_congested) = (budget.fract(), false);
         self.take_matching(budget as usize, |_| true)
     }
 
@@ -130,7 +130,7 @@ impl PageQueue {
 
 #[cfg(test)]
 mod tests {
-    use hoska_wire::frame::{Holder, RequestId};
+    use hoska_wire::frame::{Replica, RequestId};
     use hoska_wire::{Topic, WrapHint};
 
     use super::*;
@@ -153,7 +153,7 @@ mod tests {
                 request_id,
                 topic: Topic([0; 32]),
                 wrap_hint: WrapHint([0; 4]),
-                holder: Holder::Any,
+                replica: Replica::Any,
                 query: Query::Fetch { ids: Vec::new(), ancestor_count: 0, max_bytes: 0 },
                 cost: 16 << 10,
             };

@@ -110,7 +110,7 @@ impl Shard {
             self.query_memory.add(session.get_requester(), length);
             self.scheduler.write_now(connection, &mut session.write_state, now);
         } else {
-            self.page_queue.is_holder_congested |=
+            self.page_queue.is_replica_congested |=
                 matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });
             self.send_response(connection, &frame, now);
         }

@@ -26,7 +26,7 @@ const PRIORITY_CREDIT: Duration = Duration::from_secs(2);
 const SUBSCRIPTIONS_PER_CONNECTION: usize = 256;
 const FULL_CONNECTION_COUNT: usize = 8;
 /// A credential may make the relay follow this many further topics per second for each connection
-/// that it is allowed, and at least those of one full connection. Each costs work at every holder.
+/// that it is allowed, and at least those of one full connection. Each costs work at every replica.
 const NEW_TOPICS_PER_CONNECTION: usize = 16;
 
 #[derive(Debug, Default)]

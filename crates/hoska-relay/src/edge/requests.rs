@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::frame::{
-    DeviceFrame, EnvelopeBatch, Holder, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal,
-    RelayFrame, RequestId,
+    DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
+    Replica, RequestId,
 };
 use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::query::Query;
@@ -126,25 +126,25 @@ impl Shard {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
             }
-            (_, DeviceFrame::Query { request_id, topic, wrap_hint, holder, query }) => {
+            (_, DeviceFrame::Query { request_id, topic, wrap_hint, replica, query }) => {
                 let query = DeviceQuery {
                     client,
                     requester: session.get_requester(),
                     request_id,
                     topic,
                     wrap_hint,
-                    holder,
+                    replica,
                     query,
                     known_version: 0,
                     cost: 0,
                 };
                 self.accept_query(query, length, now);
             }
-            (_, DeviceFrame::Compare { request_id, handle, holder, known_version, ranges }) => {
+            (_, DeviceFrame::Compare { request_id, handle, replica, known_version, ranges }) => {
                 let Some(&topic) = session.requests.subscriptions.get(&handle) else {
                     return Err(Refusal::Invalid(format!("handle {handle} is not subscribed")));
                 };
-                let Some(holder) = self.topology.directory().resolve_prefix(&holder) else {
+                let Some(replica) = self.topology.directory().resolve_prefix(&replica) else {
                     self.refuse_request(connection, request_id, UNAVAILABLE, now);
                     return Ok(());
                 };
@@ -157,7 +157,7 @@ impl Shard {
                     topic,
                     // The answer has no key events.
                     wrap_hint: WrapHint([0; 4]),
-                    holder: Holder::Exactly(holder),
+                    replica: Replica::Exactly(replica),
                     query: Query::Compare(ranges.collect()),
                     known_version,
                     cost: 0,
@@ -311,7 +311,7 @@ impl Shard {
                 format!("invitations need inbox events and a partition below {PARTITION_COUNT}");
             return Err(Refusal::Invalid(reason));
         }
-        // The holders may have the wraps that an incomplete key event lacks.
+        // The replicas may have the wraps that an incomplete key event lacks.
         let complete_events = events.iter().filter(|event| event.is_complete());
         self.publishers
             .fill(complete_events.map(|event| (event.id().to_short(), client.connection)));

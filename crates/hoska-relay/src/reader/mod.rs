@@ -1,4 +1,4 @@
-//! Answers queries and pulls from the store. Any number of readers run beside the holder.
+//! Answers queries and pulls from the store. Any number of readers run beside the replica.
 
 mod page;
 
@@ -9,8 +9,8 @@ use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, Topic, WrapHint, re
 
 use self::page::Page;
 use crate::cost::{get_pull_cost, get_query_cost};
-use crate::message::{HolderInput, Message, PeerRequest, ReadJob, RouterInput};
-use crate::protocol::{HolderAnswer, PeerFrame, PullRequest, PullResponse, ReplicationFrame};
+use crate::message::{Message, PeerRequest, ReadJob, ReplicaInput, RouterInput};
+use crate::protocol::{PeerFrame, PullRequest, PullResponse, ReplicaAnswer, ReplicationFrame};
 use crate::storage::Result;
 use crate::store::{Bucket, Store};
 
@@ -25,8 +25,8 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
             let answer = reader.answer_query(&query, wrap_hint)?;
             let is_complete = is_complete && reader.damaged_events.is_empty();
             // Read after the answer, so that it covers whatever was deleted before that.
-            let horizon = store.get_horizon(&topic)?;
-            let result = Ok(HolderAnswer { is_complete, horizon, answer });
+            let retention_watermark = store.get_retention_watermark(&topic)?;
+            let result = Ok(ReplicaAnswer { is_complete, retention_watermark, answer });
             let (frame, cost) = (PeerFrame::Answer { request_id, result }, get_query_cost(&query));
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events
@@ -42,13 +42,13 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
         ReadJob::Scrub(damaged_events) => {
             let intact_events = store.find_intact_events(damaged_events)?;
             let step = store.scrub_events()?;
-            let input = HolderInput::Scrubbed { next_cursor: step.next_cursor, intact_events };
-            messages.push(Message::Holder(input));
+            let input = ReplicaInput::Scrubbed { next_cursor: step.next_cursor, intact_events };
+            messages.push(Message::Replica(input));
             step.damaged_events
         }
     };
     if !damaged_events.is_empty() {
-        messages.push(Message::Holder(HolderInput::Damaged(damaged_events)));
+        messages.push(Message::Replica(ReplicaInput::Damaged(damaged_events)));
     }
     Ok(())
 }
@@ -107,8 +107,8 @@ impl<'a> Reader<'a> {
                 let buckets = page.map(|(bucket, digest)| (bucket, digest.to_fingerprint()));
                 PullResponse::Buckets { buckets: buckets.collect(), next }
             }
-            PullRequest::Ids(listing, horizon) => {
-                PullResponse::Ids(self.store.list_page(self.topic, listing, horizon)?)
+            PullRequest::Ids(listing, retention_watermark) => {
+                PullResponse::Ids(self.store.list_page(self.topic, listing, retention_watermark)?)
             }
             PullRequest::ExpiredEpochs(first) => {
                 PullResponse::ExpiredEpochs(self.store.list_expired(&self.topic, first)?)

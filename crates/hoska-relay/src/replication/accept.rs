@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hoska_wire::{RelayId, Topic};
 
-use super::Holder;
+use super::Replica;
 use super::offer::MAX_OFFER_ITEMS;
 use super::pull::{Outcome, Purpose};
 use super::pull_work::PullWork;
 use crate::message::Peer;
-use crate::protocol::{Lane, OfferItem, PeerFrame, ReplicationFrame};
+use crate::protocol::{OfferItem, PeerFrame, ReplicationFrame, ReplicationStream};
 use crate::storage::Result;
 
 const MAX_PULLS_PER_OFFER: usize = 32;
 
 /// The offers that have not been confirmed yet.
 #[derive(Default)]
-pub(super) struct AcceptedOffers(BTreeMap<(Peer, Lane), AcceptedOffer>);
+pub(super) struct AcceptedOffers(BTreeMap<(Peer, ReplicationStream), AcceptedOffer>);
 
 #[derive(Default)]
 struct AcceptedOffer {
@@ -40,33 +40,37 @@ impl AcceptedOffers {
     }
 
     fn has_scan(&self, id: RelayId) -> bool {
-        self.0.keys().any(|(peer, lane)| peer.id == id && *lane != Lane::Recent)
+        self.0.keys().any(|(peer, stream)| peer.id == id && *stream != ReplicationStream::Recent)
     }
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn accept_offer(
         &mut self,
         peer: Peer,
-        lane: Lane,
+        stream: ReplicationStream,
         items: Vec<OfferItem>,
     ) -> Result<()> {
-        // An honest peer has one offer outstanding in each lane.
-        if self.accepted.0.contains_key(&(peer, lane))
-            || (lane != Lane::Recent && self.accepted.has_scan(peer.id))
+        // An honest peer has one offer outstanding in each stream.
+        if self.accepted.0.contains_key(&(peer, stream))
+            || (stream != ReplicationStream::Recent && self.accepted.has_scan(peer.id))
         {
             return Ok(());
         }
         let mut offer = AcceptedOffer::default();
         for item in items.into_iter().take(MAX_OFFER_ITEMS) {
-            if item.horizon > 0 {
-                self.writer.add_horizon_claim(&item.topic, peer.id, item.horizon)?;
+            if item.retention_watermark > 0 {
+                self.writer.add_retention_watermark_claim(
+                    &item.topic,
+                    peer.id,
+                    item.retention_watermark,
+                )?;
             }
             let store = self.writer.store();
             let has_other_expiries = match item.tombstones {
                 Some(tombstones) => {
                     tombstones != store.get_tombstone_fingerprint(&item.topic, None)?
-                        || item.horizon > store.get_horizon(&item.topic)?
+                        || item.retention_watermark > store.get_retention_watermark(&item.topic)?
                 }
                 None => false,
             };
@@ -75,28 +79,28 @@ impl Holder {
                 offer.queued.push_back(item);
             }
         }
-        self.accepted.0.insert((peer, lane), offer);
-        self.continue_offer(peer, lane)
+        self.accepted.0.insert((peer, stream), offer);
+        self.continue_offer(peer, stream)
     }
 
     pub(super) fn finish_offered_pull(
         &mut self,
         peer: Peer,
-        lane: Lane,
+        stream: ReplicationStream,
         topic: Topic,
         outcome: Outcome,
     ) -> Result<()> {
-        if let Some(offer) = self.accepted.0.get_mut(&(peer, lane)) {
+        if let Some(offer) = self.accepted.0.get_mut(&(peer, stream)) {
             offer.pull_count -= 1;
             offer.outcomes.push((topic, outcome));
         }
-        self.continue_offer(peer, lane)
+        self.continue_offer(peer, stream)
     }
 
     /// Starts further pulls of an offer, and confirms it once none is left.
-    fn continue_offer(&mut self, peer: Peer, lane: Lane) -> Result<()> {
+    fn continue_offer(&mut self, peer: Peer, stream: ReplicationStream) -> Result<()> {
         self.report_space();
-        let (key, is_full) = ((peer, lane), self.is_full());
+        let (key, is_full) = ((peer, stream), self.is_full());
         while let Some(offer) = self.accepted.0.get_mut(&key)
             && (is_full || offer.pull_count < MAX_PULLS_PER_OFFER)
             && let Some(item) = offer.queued.pop_front()
@@ -105,7 +109,7 @@ impl Holder {
                 offer.outcomes.push((item.topic, Outcome::Interrupted));
             } else {
                 offer.pull_count += 1;
-                let purpose = Purpose::Offer(lane);
+                let purpose = Purpose::Offer(stream);
                 self.start_pull(peer, item.topic, purpose, PullWork::for_offer(&item))?;
             }
         }
@@ -113,15 +117,15 @@ impl Holder {
             && entry.get().pull_count == 0
         {
             let offer = entry.remove();
-            self.confirm_offer(peer, lane, &offer);
+            self.confirm_offer(peer, stream, &offer);
         }
         Ok(())
     }
 
-    fn confirm_offer(&mut self, peer: Peer, lane: Lane, offer: &AcceptedOffer) {
+    fn confirm_offer(&mut self, peer: Peer, stream: ReplicationStream, offer: &AcceptedOffer) {
         let failed_topics = offer.list_topics(Outcome::Partial);
         let interrupted_topics = offer.list_topics(Outcome::Interrupted);
-        let frame = ReplicationFrame::OfferDone { lane, failed_topics, interrupted_topics };
+        let frame = ReplicationFrame::OfferDone { stream, failed_topics, interrupted_topics };
         self.send_frame(peer, PeerFrame::Replication(frame));
     }
 }

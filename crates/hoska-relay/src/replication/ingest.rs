@@ -9,7 +9,7 @@ use hoska_wire::frame::{Receipt, Refusal};
 use hoska_wire::placement::{Partition, get_partition};
 use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic};
 
-use super::Holder;
+use super::Replica;
 use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
@@ -27,8 +27,8 @@ const PARK_TIMEOUT: Duration = Duration::from_secs(3);
 const MISSING_WRAPS_MEMORY: Duration = Duration::from_secs(15);
 const MAX_PARKED_COST: usize = 32 << 20;
 const MAX_REPORTED_DEPENDENCIES: usize = 256;
-/// Members fill an empty stand-in with history that most subscribers have. So the messages of a
-/// publish with this many events are not pushed there, and a checkpoint follows instead.
+/// Members fill an empty fallback replica with history that most subscribers have. So the messages
+/// of a publish with this many events are not pushed there, and a checkpoint follows instead.
 const MIN_BACKFILL_COUNT: usize = 8;
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ struct Publish {
     ids: Vec<EventId>,
     unstaged: VecDeque<Envelope>,
     is_backfill: bool,
-    has_stand_in: bool,
+    has_fallback_replica: bool,
     is_repair: bool,
     archive_sources: Vec<ArchiveSource>,
     cost: usize,
@@ -96,12 +96,12 @@ impl Ingest {
     }
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn ingest_publish(
         &mut self,
         request: PeerRequest,
         encodings: &[Bytes],
-        has_stand_in: bool,
+        has_fallback_replica: bool,
         is_repair: bool,
         archive_sources: Vec<ArchiveSource>,
         now: Time,
@@ -118,8 +118,9 @@ impl Holder {
             Ok(entries) => entries,
             Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
         };
-        let partitions = self.active_stand_ins.get(&self.context.id);
-        let is_active_stand_in = partitions.is_some_and(|set| set.contains(get_partition(&topic)));
+        let partitions = self.active_fallback_replicas.get(&self.context.id);
+        let is_active_fallback_replica =
+            partitions.is_some_and(|set| set.contains(get_partition(&topic)));
         // The events of an inbox need no invitation.
         let is_for_inbox = matches!(envelopes[0].header().seal, Seal::Inbox { .. });
         let archive_sources = if is_for_inbox { Vec::new() } else { archive_sources };
@@ -127,8 +128,8 @@ impl Holder {
             // The edge may have named another topic than that of the events.
             request: PeerRequest { topic, ..request },
             ids: Receipt::list_covered_ids(&envelopes),
-            is_backfill: is_active_stand_in && envelopes.len() >= MIN_BACKFILL_COUNT,
-            has_stand_in,
+            is_backfill: is_active_fallback_replica && envelopes.len() >= MIN_BACKFILL_COUNT,
+            has_fallback_replica,
             is_repair,
             archive_sources,
             unstaged: envelopes.into_iter().chain(entries).collect(),
@@ -146,8 +147,8 @@ impl Holder {
     }
 
     fn stage_publish(&mut self, mut publish: Publish, now: Time) -> Result<()> {
-        // A courier cannot tell that an imported event is invalid, and repeats the same publish. So
-        // the other events are stored, although no receipt covers them.
+        // A forwarding device cannot tell that an imported event is invalid, and repeats the same
+        // publish. So the other events are stored, although no receipt covers them.
         let mut first_refusal = None;
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
@@ -172,7 +173,8 @@ impl Holder {
         Ok(())
     }
 
-    /// Archives `envelope` if it is an inbox event. A courier cannot tell which are invitations or links.
+    /// Archives `envelope` if it is an inbox event. A forwarding device cannot tell which are
+    /// invitations or links.
     fn archive_notice(&mut self, envelope: &Envelope) -> Result<()> {
         let topic = envelope.topic();
         if matches!(envelope.header().seal, Seal::Inbox { .. })
@@ -203,28 +205,29 @@ impl Holder {
         if self.writer.find_entry(&topic, dependency)?.is_some() {
             self.ingest.missing_wraps_times.insert(topic, now);
         }
-        let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
-        if !is_home
+        let is_primary = self.topology.is_primary(&self.context.id, get_partition(&topic));
+        if !is_primary
             || self.ingest.missing_wraps_times.contains_key(&topic)
-            || self.writer.store().is_below_horizon(&topic, dependency)?
+            || self.writer.store().is_below_retention_watermark(&topic, dependency)?
         {
-            // Copying the keys to a stand-in takes time, complete ones may be unreachable, and only
-            // members have an expired parent.
-            // Connected members have what they need, so they get what cannot be saved yet.
+            // Copying the keys to a fallback replica takes time, complete ones may be unreachable,
+            // and only members have an expired parent. Connected members have what they need, so
+            // they get what cannot be saved yet.
             let live = publish.unstaged.iter().filter(|event| event.header().class != Class::Bulk);
             self.staged_pushes.extend(live.cloned());
         }
-        if publish.has_stand_in {
-            // The homes acknowledge this during the pulls, so the receipt need not wait for them.
-            self.report_standing_in(topic, false)?;
+        if publish.has_fallback_replica {
+            // The primary replicas acknowledge this during the pulls, so the receipt need not wait
+            // for them.
+            self.report_fallback(topic, false)?;
         }
-        if !is_home {
+        if !is_primary {
             self.pull_control_history(topic)?;
         }
         self.request_archive(&publish)?;
         if self.ingest.requested_ids.insert(dependency) {
             self.pull_events(
-                self.list_linked_homes(&topic),
+                self.list_linked_primaries(&topic),
                 topic,
                 &missing,
                 Purpose::Dependencies,
@@ -304,9 +307,13 @@ impl Holder {
     fn sign_receipt(&mut self, publish: &Publish) -> Result<()> {
         let receipt = Receipt::sign(&self.context.key, &publish.ids);
         let request @ PeerRequest { topic, .. } = publish.request;
-        if publish.has_stand_in {
-            let homes = self.report_standing_in(topic, true)?;
-            self.send_to_router(RouterInput::StandInReceipt { request, receipt, homes });
+        if publish.has_fallback_replica {
+            let primaries = self.report_fallback(topic, true)?;
+            self.send_to_router(RouterInput::FallbackReplicaReceipt {
+                request,
+                receipt,
+                primaries,
+            });
         } else {
             self.respond_to_publish(request, Ok(receipt));
         }

@@ -1,7 +1,7 @@
 //! The only writer of a relay's store: validates and commits events, and keeps the store equal to
-//! those of the other homes.
+//! those of the other primary replicas.
 //!
-//! Inputs only stage events. [`Holder::commit`] makes them durable with one fsync, and only then
+//! Inputs only stage events. [`Replica::commit`] makes them durable with one fsync, and only then
 //! are they acknowledged, pushed or offered.
 
 mod accept;
@@ -33,11 +33,11 @@ use self::retention::Retention;
 use self::space::Space;
 use crate::context::Context;
 use crate::endpoint::{TICK_INTERVAL, Time};
-use crate::message::{HolderInput, Message, Peer, RouterInput};
+use crate::message::{Message, Peer, ReplicaInput, RouterInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::storage::{Result, StorageError};
 use crate::store::{Store, StoreWriter};
-use crate::topology::{ActiveStandIns, Topology};
+use crate::topology::{ActiveFallbackReplicas, Topology};
 
 /// The period of anti-entropy, scrubbing and the check for free space.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,13 +45,13 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COMMIT_LENGTH: usize = 1 << 20;
 
-pub(crate) struct Holder {
+pub(crate) struct Replica {
     context: Arc<Context>,
     topology: Arc<Topology>,
     writer: StoreWriter,
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
-    active_stand_ins: ActiveStandIns,
+    active_fallback_replicas: ActiveFallbackReplicas,
     ingest: Ingest,
     accepted: AcceptedOffers,
     pulls: Pulls,
@@ -70,7 +70,7 @@ pub(crate) struct Holder {
     pub messages: Vec<Message>,
 }
 
-impl Holder {
+impl Replica {
     /// Recovers the store.
     pub fn open(
         context: Arc<Context>,
@@ -79,14 +79,14 @@ impl Holder {
         now: Time,
     ) -> Result<Self> {
         let writer = StoreWriter::open(store)?;
-        let mut holder = Self {
+        let mut replica = Self {
             context,
             topology,
             progress: Progress::load(writer.store())?,
             retention: Retention::new(writer.time(), now),
             writer,
             peers: BTreeMap::new(),
-            active_stand_ins: ActiveStandIns::new(),
+            active_fallback_replicas: ActiveFallbackReplicas::new(),
             ingest: Ingest::default(),
             accepted: AcceptedOffers::default(),
             pulls: Pulls::default(),
@@ -100,44 +100,44 @@ impl Holder {
             next_flush: now + FLUSH_INTERVAL,
             messages: Vec::new(),
         };
-        holder.advance(now)?;
-        holder.commit()?;
-        Ok(holder)
+        replica.advance(now)?;
+        replica.commit()?;
+        Ok(replica)
     }
 
-    pub fn handle_input(&mut self, input: HolderInput, now: Time) -> Result<()> {
+    pub fn handle_input(&mut self, input: ReplicaInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            HolderInput::Publish {
+            ReplicaInput::Publish {
                 request,
                 envelopes,
-                has_stand_in,
+                has_fallback_replica,
                 is_repair,
                 archive_sources,
             } => self.ingest_publish(
                 request,
                 &envelopes,
-                has_stand_in,
+                has_fallback_replica,
                 is_repair,
                 archive_sources,
                 now,
             ),
-            HolderInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
-            HolderInput::ReadDigests(topics) => self.requested_digests.extend(topics),
-            HolderInput::RequestCopyReport(peer, request_id) => {
+            ReplicaInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
+            ReplicaInput::ReadDigests(topics) => self.requested_digests.extend(topics),
+            ReplicaInput::RequestCopyReport(peer, request_id) => {
                 self.start_copy_reports(peer.id, request_id)?
             }
-            HolderInput::LinkUp(peer) => self.add_peer(peer)?,
-            HolderInput::LinkDown(id) => self.remove_peer(id)?,
-            HolderInput::ActiveStandIns(active_stand_ins) => {
-                self.set_active_stand_ins(active_stand_ins)?
+            ReplicaInput::LinkUp(peer) => self.add_peer(peer)?,
+            ReplicaInput::LinkDown(id) => self.remove_peer(id)?,
+            ReplicaInput::ActiveFallbackReplicas(active_fallback_replicas) => {
+                self.set_active_fallback_replicas(active_fallback_replicas)?
             }
-            HolderInput::Topology(topology) => self.set_topology(topology)?,
-            HolderInput::Damaged(events) => self.record_damage(events)?,
-            HolderInput::Scrubbed { next_cursor, intact_events } => {
+            ReplicaInput::Topology(topology) => self.set_topology(topology)?,
+            ReplicaInput::Damaged(events) => self.record_damage(events)?,
+            ReplicaInput::Scrubbed { next_cursor, intact_events } => {
                 self.finish_scrub(next_cursor, intact_events)?
             }
-            HolderInput::Probe => self.send_to_router(RouterInput::HolderProbed),
+            ReplicaInput::Probe => self.send_to_router(RouterInput::ReplicaProbed),
         }
         self.stage_publishes(now)
     }
@@ -242,9 +242,9 @@ impl Holder {
 
     fn handle_replication_frame(&mut self, peer: Peer, frame: ReplicationFrame) -> Result<()> {
         match frame {
-            ReplicationFrame::Offer { lane, items } => self.accept_offer(peer, lane, items),
-            ReplicationFrame::OfferDone { lane, failed_topics, interrupted_topics } => {
-                self.finish_offer(peer, lane, failed_topics, interrupted_topics)
+            ReplicationFrame::Offer { stream, items } => self.accept_offer(peer, stream, items),
+            ReplicationFrame::OfferDone { stream, failed_topics, interrupted_topics } => {
+                self.finish_offer(peer, stream, failed_topics, interrupted_topics)
             }
             ReplicationFrame::Pulled { request_id, result } => {
                 self.handle_pull_response(peer, request_id, result.ok())
@@ -285,10 +285,10 @@ impl Holder {
         self.context.metrics.stored_bytes.set(self.writer.get_stored_length() as i64);
     }
 
-    /// Returns the other homes of `topic` that have a link.
-    fn list_linked_homes(&self, topic: &Topic) -> Vec<Peer> {
-        let homes = self.topology.get_homes(get_partition(topic)).iter();
-        homes.filter_map(|id| self.peers.get(id)).map(Offers::peer).collect()
+    /// Returns the other primary replicas of `topic` that have a link.
+    fn list_linked_primaries(&self, topic: &Topic) -> Vec<Peer> {
+        let primaries = self.topology.get_primaries(get_partition(topic)).iter();
+        primaries.filter_map(|id| self.peers.get(id)).map(Offers::peer).collect()
     }
 
     fn send_to_router(&mut self, input: RouterInput) {

@@ -1,10 +1,12 @@
-//! The sending side of anti-entropy: tells each home what this relay stores in its partitions.
+//! The sending side of anti-entropy: tells each primary replica what this relay stores in its
+//! partitions.
 //!
 //! A new link or directory starts a scan of all topics, since the peer may have lost its disk.
-//! After that only changed buckets are offered, so idle topics cost nothing. Stand-ins and former
-//! homes offer like any other relay, which is all that handover takes. While no home of a partition
-//! is reachable and has space, its stand-ins get offers too, so that each has what any relay of their side stores.
-//! The homes of a partition offer its archive of invitations to every relay.
+//! After that only changed buckets are offered, so idle topics cost nothing. Fallback replicas and
+//! former primary replicas offer like any other relay, which is all that handover takes. While no
+//! primary replica of a partition is reachable and has space, its fallback replicas get offers too,
+//! so that each has what any relay of their side stores. The primary replicas of a partition offer
+//! its archive of invitations to every relay.
 //!
 //! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
 //! that peer has copied. The peer's completeness follows from these reports.
@@ -14,15 +16,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
-use super::Holder;
+use super::Replica;
 use crate::invitation_archive::{get_archive_topic, is_archive_topic};
 use crate::message::{Peer, RouterInput};
 use crate::protocol::{
-    CopyReport, Lane, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ScanProgress,
+    CopyReport, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ReplicationStream,
+    ScanProgress,
 };
 use crate::storage::Result;
 use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
-use crate::topology::{ActiveStandIns, PartitionSet, iter_partitions};
+use crate::topology::{ActiveFallbackReplicas, PartitionSet, iter_partitions};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// A peer that falls further behind gets a new scan, which needs no memory.
@@ -194,17 +197,21 @@ fn collect_partitions<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Part
     changes.into_iter().map(|change| get_partition(&change.topic)).collect()
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn queue_change(&mut self, change: Change, position: u64) {
         let partition = get_partition(&change.topic);
-        if is_archive_topic(&change.topic) && self.topology.is_home(&self.context.id, partition) {
+        if is_archive_topic(&change.topic) && self.topology.is_primary(&self.context.id, partition)
+        {
             let peers = self.peers.values_mut();
             return peers.for_each(|offers| merge_change(&mut offers.changes, change, position));
         }
-        let active_stand_ins =
-            self.active_stand_ins.iter().filter(|(_, set)| set.contains(partition));
-        for id in
-            self.topology.get_homes(partition).iter().chain(active_stand_ins.map(|(id, _)| id))
+        let active_fallback_replicas =
+            self.active_fallback_replicas.iter().filter(|(_, set)| set.contains(partition));
+        for id in self
+            .topology
+            .get_primaries(partition)
+            .iter()
+            .chain(active_fallback_replicas.map(|(id, _)| id))
         {
             if let Some(offers) = self.peers.get_mut(id) {
                 merge_change(&mut offers.changes, change, position);
@@ -212,12 +219,15 @@ impl Holder {
         }
     }
 
-    /// Offers each stand-in the topics of the partitions that it has gained. A new scan would also
-    /// cover every topic that it is home to.
-    pub(super) fn set_active_stand_ins(&mut self, active_stand_ins: ActiveStandIns) -> Result<()> {
-        for (id, partitions) in &active_stand_ins {
+    /// Offers each fallback replica the topics of the partitions that it has gained. A new scan
+    /// would also cover every topic that it is primary replica to.
+    pub(super) fn set_active_fallback_replicas(
+        &mut self,
+        active_fallback_replicas: ActiveFallbackReplicas,
+    ) -> Result<()> {
+        for (id, partitions) in &active_fallback_replicas {
             let Some(offers) = self.peers.get_mut(id) else { continue };
-            let previous = self.active_stand_ins.get(id).copied().unwrap_or_default();
+            let previous = self.active_fallback_replicas.get(id).copied().unwrap_or_default();
             let is_gained = |&partition: &Partition| {
                 partitions.contains(partition)
                     && !previous.contains(partition)
@@ -230,7 +240,7 @@ impl Holder {
                 offers.add_topics(topics.into_iter().map(|(topic, _)| topic));
             }
         }
-        self.active_stand_ins = active_stand_ins;
+        self.active_fallback_replicas = active_fallback_replicas;
         self.offer_changes()
     }
 
@@ -252,18 +262,21 @@ impl Holder {
             let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
             let tombstones =
                 if bucket.is_none() { store.find_expiry_fingerprint(&topic)? } else { None };
-            Ok(OfferItem { topic, bucket, skip, fingerprint, horizon: 0, tombstones })
+            Ok(OfferItem { topic, bucket, skip, fingerprint, retention_watermark: 0, tombstones })
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
-        self.send_offer(peer, Lane::Recent, items);
+        self.send_offer(peer, ReplicationStream::Recent, items);
         Ok(())
     }
 
     pub(super) fn restart_scan(&mut self, id: RelayId) -> Result<()> {
         if let Some(offers) = self.peers.get_mut(&id) {
-            let stand_in_partitions = self.active_stand_ins.get(&id).copied().unwrap_or_default();
-            offers.reset_scan(self.topology.list_home_partitions(&id) | stand_in_partitions);
+            let fallback_replica_partitions =
+                self.active_fallback_replicas.get(&id).copied().unwrap_or_default();
+            offers.reset_scan(
+                self.topology.list_primary_partitions(&id) | fallback_replica_partitions,
+            );
         }
         self.send_copy_report(id);
         self.continue_scan(id)
@@ -278,8 +291,8 @@ impl Holder {
             offers.is_scan_offer_outstanding = true;
         });
         let directory_version = self.topology.directory().version;
-        let lane = Lane::Scan(ScanProgress { directory_version, next_partition });
-        self.send_offer(peer, lane, items);
+        let stream = ReplicationStream::Scan(ScanProgress { directory_version, next_partition });
+        self.send_offer(peer, stream, items);
         Ok(())
     }
 
@@ -289,19 +302,20 @@ impl Holder {
         id: &RelayId,
         mut cursor: TopicCursor,
     ) -> Result<(Vec<OfferItem>, TopicCursor)> {
-        let stand_in_partitions = self.active_stand_ins.get(id).copied().unwrap_or_default();
+        let fallback_replica_partitions =
+            self.active_fallback_replicas.get(id).copied().unwrap_or_default();
         let mut items = Vec::new();
         while let (partition @ ..PARTITION_COUNT, _) = cursor
             && items.len() < MAX_OFFER_ITEMS
         {
-            let is_holder =
-                self.topology.is_home(id, partition) || stand_in_partitions.contains(partition);
-            let is_offered = is_holder || self.topology.is_home(&self.context.id, partition);
+            let is_replica = self.topology.is_primary(id, partition)
+                || fallback_replica_partitions.contains(partition);
+            let is_offered = is_replica || self.topology.is_primary(&self.context.id, partition);
             if !is_offered || !self.progress.has_events(partition) {
                 cursor = (partition + 1, FIRST_TOPIC);
                 continue;
             }
-            let (topics, next) = if is_holder {
+            let (topics, next) = if is_replica {
                 self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?
             } else {
                 let topic = get_archive_topic(partition);
@@ -311,14 +325,14 @@ impl Holder {
             };
             for (topic, digest) in topics {
                 let fingerprint = digest.to_fingerprint();
-                let horizon = self.writer.store().get_horizon(&topic)?;
+                let retention_watermark = self.writer.store().get_retention_watermark(&topic)?;
                 let tombstones = self.writer.store().find_expiry_fingerprint(&topic)?;
                 items.push(OfferItem {
                     topic,
                     bucket: None,
                     skip: 0,
                     fingerprint,
-                    horizon,
+                    retention_watermark,
                     tombstones,
                 });
             }
@@ -327,14 +341,14 @@ impl Holder {
         Ok((items, cursor))
     }
 
-    fn send_offer(&mut self, peer: Peer, lane: Lane, items: Vec<OfferItem>) {
-        self.send_frame(peer, PeerFrame::Replication(ReplicationFrame::Offer { lane, items }));
+    fn send_offer(&mut self, peer: Peer, stream: ReplicationStream, items: Vec<OfferItem>) {
+        self.send_frame(peer, PeerFrame::Replication(ReplicationFrame::Offer { stream, items }));
     }
 
     pub(super) fn finish_offer(
         &mut self,
         peer: Peer,
-        lane: Lane,
+        stream: ReplicationStream,
         failed_topics: Vec<Topic>,
         interrupted_topics: Vec<Topic>,
     ) -> Result<()> {
@@ -349,13 +363,13 @@ impl Holder {
             interrupted_topics.into_iter().chain(unread_topics).map(Change::for_topic);
         offers.awaited_changes.extend(interrupted.filter(|key| offers.changes.contains_key(key)));
         let mut is_offer_due = false;
-        match lane {
-            Lane::Recent => {
+        match stream {
+            ReplicationStream::Recent => {
                 is_offer_due = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
                 offers.outstanding_changes.clear();
                 offers.awaited_outstanding = PartitionSet::default();
             }
-            Lane::Scan(progress) => {
+            ReplicationStream::Scan(progress) => {
                 offers.is_scan_offer_outstanding = false;
                 // After a reset, this confirms an offer of the previous scan.
                 if offers.scan_cursor != Some(SCAN_START) {
@@ -392,26 +406,29 @@ impl Holder {
         self.offer_changes_to(id)
     }
 
-    /// Tells the homes that may lack events of `topic` that this relay signs in their place, and returns those.
-    pub(super) fn report_standing_in(
+    /// Tells the primary replicas that may lack events of `topic` that this relay signs in their
+    /// place, and returns those.
+    pub(super) fn report_fallback(
         &mut self,
         topic: Topic,
         is_committed: bool,
     ) -> Result<Vec<Peer>> {
-        let mut homes = self.list_linked_homes(&topic);
-        homes.retain(|home| {
-            let offers =
-                self.peers.get_mut(&home.id).filter(|it| !is_committed || !it.is_confirmed(topic));
+        let mut primaries = self.list_linked_primaries(&topic);
+        primaries.retain(|primary| {
+            let offers = self
+                .peers
+                .get_mut(&primary.id)
+                .filter(|it| !is_committed || !it.is_confirmed(topic));
             offers.map(|offers| offers.stood_in.insert(get_partition(&topic))).is_some()
         });
-        for home in &homes {
-            self.send_copy_report(home.id);
-            self.offer_changes_to(home.id)?;
+        for primary in &primaries {
+            self.send_copy_report(primary.id);
+            self.offer_changes_to(primary.id)?;
         }
-        Ok(homes)
+        Ok(primaries)
     }
 
-    /// Ends the reports of [`Self::report_standing_in`] that no commit has followed.
+    /// Ends the reports of [`Self::report_fallback`] that no commit has followed.
     pub(super) fn report_copied_partitions(&mut self) {
         for id in self.list_peer_ids() {
             if let Some(offers) = self.peers.get_mut(&id).filter(|it| !it.stood_in.is_empty()) {

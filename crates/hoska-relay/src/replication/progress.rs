@@ -1,9 +1,10 @@
-//! Derives from anti-entropy which partitions this relay holds events of that another home may lack.
+//! Derives from anti-entropy which partitions this relay holds events of that another primary
+//! replica may lack.
 
 use hoska_wire::RelayId;
 use hoska_wire::placement::{Partition, get_partition};
 
-use super::Holder;
+use super::Replica;
 use crate::invitation_archive::is_archive_topic;
 use crate::storage::Result;
 use crate::store::Store;
@@ -44,7 +45,7 @@ impl Progress {
     }
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn update_progress(&mut self) {
         self.progress.is_stale = false;
         let metrics = &self.context.metrics;
@@ -55,27 +56,28 @@ impl Holder {
 
     fn count_under_replicated_partitions(&self) -> usize {
         let id = self.context.id;
-        // A home's recent changes were published to the other homes too, so they do not count.
+        // A primary replica's recent changes were published to the other primary replicas too, so
+        // they do not count.
         let mut unconfirmed = PartitionSet::default();
         for (peer_id, offers) in &self.peers {
             for change in offers.iter_unconfirmed() {
                 let partition = get_partition(&change.topic);
-                let is_recent = change.bucket.is_some() && self.topology.is_home(&id, partition);
-                let is_extra_copy =
-                    is_archive_topic(&change.topic) && !self.topology.is_home(peer_id, partition);
+                let is_recent = change.bucket.is_some() && self.topology.is_primary(&id, partition);
+                let is_extra_copy = is_archive_topic(&change.topic)
+                    && !self.topology.is_primary(peer_id, partition);
                 if !is_recent && !is_extra_copy {
                     unconfirmed.insert(partition);
                 }
             }
         }
         let is_under_replicated = |&partition: &Partition| {
-            let has_confirmed = |home: &RelayId| {
-                *home == id
-                    || self.peers.get(home).is_some_and(|offers| offers.is_scanned(partition))
+            let has_confirmed = |primary: &RelayId| {
+                *primary == id
+                    || self.peers.get(primary).is_some_and(|offers| offers.is_scanned(partition))
             };
             self.progress.has_events(partition)
                 && (unconfirmed.contains(partition)
-                    || !self.topology.get_homes(partition).iter().all(has_confirmed))
+                    || !self.topology.get_primaries(partition).iter().all(has_confirmed))
         };
         iter_partitions()
             .filter(|partition| self.progress.has_unread_range || is_under_replicated(partition))

@@ -10,12 +10,12 @@ use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::{Partition, get_partition};
 use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 
-use super::Holder;
+use super::Replica;
 use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
 use crate::invitation_archive::get_archive_topic;
 use crate::message::Peer;
-use crate::protocol::{Lane, PeerFrame, PullResponse, parse_publish};
+use crate::protocol::{PeerFrame, PullResponse, ReplicationStream, parse_publish};
 use crate::storage::Result;
 use crate::store::Bucket;
 
@@ -47,12 +47,12 @@ pub(super) struct Pulls {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Purpose {
-    Offer(Lane),
+    Offer(ReplicationStream),
     /// What a publish waits for.
     Dependencies,
     /// Replacements for records that are damaged or lack wraps.
     Repair,
-    /// What a stand-in needs before it can save anything.
+    /// What a fallback replica needs before it can save anything.
     ControlHistory,
     /// The invitations of a partition, ahead of a scan.
     Archive,
@@ -118,17 +118,17 @@ impl Pull {
         }
     }
 
-    fn get_final_outcome(&self, horizon: Epoch) -> Outcome {
+    fn get_final_outcome(&self, retention_watermark: Epoch) -> Outcome {
         // A peer that has rebuilt its index lists expired replies whose parents no relay has.
         let mut deferred = self.deferred.values().flat_map(BTreeMap::values);
-        let is_partial = deferred.any(|(epoch, _)| *epoch >= horizon);
+        let is_partial = deferred.any(|(epoch, _)| *epoch >= retention_watermark);
         self.outcome.max(if is_partial { Outcome::Partial } else { Outcome::Complete })
     }
 
     /// Returns the valid, requested events of a page.
     fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
         let searched_count = searched_count.max(1).min(self.work.ids.len());
-        if matches!(self.purpose, Purpose::Offer(Lane::Scan(_))) {
+        if matches!(self.purpose, Purpose::Offer(ReplicationStream::Scan(_))) {
             let is_page_full = searched_count < self.work.ids.len();
             self.work.max_id_count = is_page_full.then_some(2 * searched_count);
         }
@@ -147,7 +147,7 @@ impl Pull {
     }
 }
 
-impl Holder {
+impl Replica {
     /// Asks each of `peers` for events.
     pub(super) fn pull_events(
         &mut self,
@@ -161,9 +161,10 @@ impl Holder {
         })
     }
 
-    /// Copies all control events from a home. By ID, a chain of keys takes a round trip for each.
+    /// Copies all control events from a primary replica. By ID, a chain of keys takes a round trip
+    /// for each.
     pub(super) fn pull_control_history(&mut self, topic: Topic) -> Result<()> {
-        let Some(&peer) = self.list_linked_homes(&topic).first() else { return Ok(()) };
+        let Some(&peer) = self.list_linked_primaries(&topic).first() else { return Ok(()) };
         let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
         self.try_start_pull(peer, topic, Purpose::ControlHistory, work)
     }
@@ -206,11 +207,14 @@ impl Holder {
         purpose: Purpose,
         work: PullWork,
     ) -> Result<()> {
-        let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
+        let is_primary = self.topology.is_primary(&self.context.id, get_partition(&topic));
         let push_quota = match purpose {
-            // A stand-in starts empty, so the dependencies that it lacks are history to subscribers.
-            Purpose::Dependencies | Purpose::Repair if !is_home => 0,
-            Purpose::Offer(Lane::Scan(_)) | Purpose::ControlHistory | Purpose::Archive => 0,
+            // A fallback replica starts empty, so the dependencies that it lacks are history to
+            // subscribers.
+            Purpose::Dependencies | Purpose::Repair if !is_primary => 0,
+            Purpose::Offer(ReplicationStream::Scan(_))
+            | Purpose::ControlHistory
+            | Purpose::Archive => 0,
             _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
@@ -235,11 +239,12 @@ impl Holder {
         let Pull { topic, expiry_filter, .. } = pull;
         let Some(request) = pull.work.build_request(self.writer.store(), topic, expiry_filter)?
         else {
-            let outcome = pull.get_final_outcome(self.writer.store().get_horizon(&topic)?);
+            let outcome =
+                pull.get_final_outcome(self.writer.store().get_retention_watermark(&topic)?);
             return self.finish_pull(&pull, outcome);
         };
         pull.has_request = true;
-        let is_scan = matches!(pull.purpose, Purpose::Offer(Lane::Scan(_)));
+        let is_scan = matches!(pull.purpose, Purpose::Offer(ReplicationStream::Scan(_)));
         self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, is_scan });
         self.pulls.active.insert(request_id, pull);
         Ok(())
@@ -336,8 +341,8 @@ impl Holder {
     }
 
     fn finish_pull(&mut self, pull: &Pull, outcome: Outcome) -> Result<()> {
-        if let Purpose::Offer(lane) = pull.purpose {
-            return self.finish_offered_pull(pull.peer, lane, pull.topic, outcome);
+        if let Purpose::Offer(stream) = pull.purpose {
+            return self.finish_offered_pull(pull.peer, stream, pull.topic, outcome);
         }
         self.pulls.counts.entry(pull.peer.id).and_modify(|count| *count -= 1);
         self.pulls.exclusive.remove(&(pull.peer.id, pull.topic, pull.purpose));

@@ -15,20 +15,21 @@ use crate::store::{AgedId, Bucket, IdPage, Listing, Store, StoreTime, StoreWrite
 
 const MIN_REQUESTED_IDS: usize = 64;
 
-/// Selects the events that a home copies although it has their tombstones.
+/// Selects the events that a primary replica copies although it has their tombstones.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ExpiryFilter {
     /// That of this relay's own deletions. A new disk has made none, and copies everything.
-    pub horizon: Epoch,
+    pub retention_watermark: Epoch,
     pub period: StoreTime,
-    pub is_peer_home: bool,
+    pub is_peer_primary: bool,
 }
 
 impl ExpiryFilter {
-    /// Accepts what was uploaded again, and not what another home has yet to delete. Stand-ins, new
-    /// disks and rebuilt indexes do not know which it is, so their ages decide.
+    /// Accepts what was uploaded again, and not what another primary replica has yet to delete.
+    /// Fallback replicas, new disks and rebuilt indexes do not know which it is, so their ages
+    /// decide.
     fn is_copied(&self, event: &AgedId) -> bool {
-        let is_upload = event.is_restored || !self.is_peer_home;
+        let is_upload = event.is_restored || !self.is_peer_primary;
         event.age < if is_upload { self.period } else { self.period / 4 }
     }
 }
@@ -45,7 +46,7 @@ pub(super) struct PullWork {
     pub tombstone_range: Option<TombstoneRange>,
     pub first_expired_epoch: Option<Epoch>,
     /// When the peer has stored the events of its last page that this relay may have deleted. Their
-    /// copies keep that age, or homes would renew them in turns.
+    /// copies keep that age, or primary replicas would renew them in turns.
     pub storage_times: BTreeMap<EventId, StoreTime>,
 }
 
@@ -89,7 +90,8 @@ impl PullWork {
         if self.listing.is_none() {
             self.listing = self.take_differing_buckets(store, topic)?;
         }
-        let request = self.listing.map(|listing| PullRequest::Ids(listing, filter.horizon));
+        let request =
+            self.listing.map(|listing| PullRequest::Ids(listing, filter.retention_watermark));
         Ok(request
             .or(self.bucket_range.map(PullRequest::Buckets))
             .or(self.tombstone_range.map(PullRequest::Tombstones))

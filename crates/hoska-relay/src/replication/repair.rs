@@ -1,12 +1,12 @@
-//! Replaces records that fail their checksums or lack wraps with copies from other homes or
-//! from members, and repeats the reads that have failed.
+//! Replaces records that fail their checksums or lack wraps with copies from other primary replicas
+//! or from members, and repeats the reads that have failed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::{EventId, Topic};
 
-use super::Holder;
+use super::Replica;
 use super::offer::Offers;
 use super::pull::Purpose;
 use crate::endpoint::Time;
@@ -42,7 +42,7 @@ impl Repairs {
     }
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn record_damage(&mut self, events: Vec<(Topic, EventId)>) -> Result<()> {
         for (topic, id) in events {
             if let Some(entry) = self.writer.find_entry(&topic, id)?
@@ -104,11 +104,12 @@ impl Holder {
         }
         self.context.metrics.damaged_events.set(damaged_count);
         for (topic, ids) in requested_ids {
-            // The other copy of a saved event may be on any stand-in or former home.
+            // The other copy of a saved event may be on any fallback replica or former primary
+            // replica.
             let peers = if self.writer.store().damaged.contains_topic(topic) {
                 self.peers.values().map(Offers::peer).collect()
             } else {
-                self.list_linked_homes(&topic)
+                self.list_linked_primaries(&topic)
             };
             self.pull_events(peers, topic, &Vec::from_iter(ids), Purpose::Repair)?;
         }

@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 
-use super::Holder;
+use super::Replica;
 use crate::storage::Result;
 use crate::store::{Bucket, EventCursor, StoreTime};
 
 /// The most control events of later epochs that are searched. Beyond them the messages are kept.
 const MAX_SEARCHED_COUNT: usize = 1024;
 
-impl Holder {
+impl Replica {
     /// Returns true if each key of `epoch` that has messages or chunks is an ancestor of a key that
     /// was stored before `cutoff`.
     pub(super) fn is_epoch_replaced(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hoska_wire::placement::{PARTITION_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 
-use super::Holder;
+use super::Replica;
 use super::offer::{Change, merge_change};
 use super::pull_work::ExpiryFilter;
 use crate::endpoint::Time;
@@ -35,7 +35,7 @@ pub(super) struct Retention {
     initial_store_time: StoreTime,
     phase: Phase,
     next_sweep: Time,
-    /// The copies that the last sweep has kept because homes had not confirmed them.
+    /// The copies that the last sweep has kept because primary replicas had not confirmed them.
     unconfirmed_topics: Vec<Topic>,
     lacks_space: bool,
     /// Since when a due sweep has waited for all relays to confirm the period.
@@ -99,20 +99,20 @@ impl Retention {
     }
 }
 
-impl Holder {
+impl Replica {
     /// Returns which of the events that this relay has deleted a pull from `peer` copies.
     pub(super) fn get_expiry_filter(&self, peer: &RelayId, topic: &Topic) -> Result<ExpiryFilter> {
         let Some(period) = self.topology.directory().retention_seconds else {
             return Ok(ExpiryFilter::default());
         };
         Ok(ExpiryFilter {
-            horizon: self.writer.store().get_own_horizon(topic)?,
+            retention_watermark: self.writer.store().get_own_retention_watermark(topic)?,
             period,
-            is_peer_home: self.topology.is_home(peer, get_partition(topic)),
+            is_peer_primary: self.topology.is_primary(peer, get_partition(topic)),
         })
     }
 
-    /// Returns true if all relays have the holder's directory. Any other may have a longer period.
+    /// Returns true if all relays have the replica's directory. Any other may have a longer period.
     fn is_retention_period_confirmed(&self, now: Time) -> bool {
         let evidence = *self.context.unanimous_directory.lock();
         self.context.is_directory_confirmed()
@@ -171,7 +171,7 @@ impl Holder {
         Ok(())
     }
 
-    /// Sweeps the copies that homes have confirmed since the last sweep has kept them.
+    /// Sweeps the copies that primary replicas have confirmed since the last sweep has kept them.
     pub(super) fn sweep_confirmed_topics(&mut self) {
         if self.retention.is_sweeping() {
             return;
@@ -187,11 +187,12 @@ impl Holder {
         }
     }
 
-    /// Returns true if enough homes to make an event saved have confirmed all that is stored of `topic`.
+    /// Returns true if enough primary replicas to make an event saved have confirmed all that is
+    /// stored of `topic`.
     fn is_handed_over(&self, topic: Topic) -> bool {
-        let homes = self.topology.get_homes(get_partition(&topic)).iter();
-        let homes = homes.filter_map(|id| self.peers.get(id));
-        homes.filter(|offers| offers.is_confirmed(topic)).count() >= SAVED_RECEIPT_COUNT
+        let primaries = self.topology.get_primaries(get_partition(&topic)).iter();
+        let primaries = primaries.filter_map(|id| self.peers.get(id));
+        primaries.filter(|offers| offers.is_confirmed(topic)).count() >= SAVED_RECEIPT_COUNT
     }
 
     /// Deletes expired events that were stored before `cutoff`.
@@ -203,8 +204,8 @@ impl Holder {
                     && !self.writer.has_replies(&cursor.topic, row.id.to_short())?
                 {
                     self.writer.delete_event(cursor, &row)?;
-                    // Other relays delete only their copies of what the homes store.
-                    if self.topology.is_home(&self.context.id, get_partition(&cursor.topic)) {
+                    // Other relays delete only their copies of what the primary replicas store.
+                    if self.topology.is_primary(&self.context.id, get_partition(&cursor.topic)) {
                         self.writer
                             .add_tombstone(&cursor.topic, cursor.bucket.build_tombstone(row.id))?;
                     }
@@ -233,18 +234,20 @@ impl Holder {
 
     /// Marks the buckets of `topic` that have expired, and returns the newest event of each.
     fn expire_buckets(&mut self, topic: Topic, cutoff: StoreTime) -> Result<Vec<EventCursor>> {
-        // A stand-in or former home never gets the later keys, and has only a part of each epoch.
-        let is_home = self.topology.is_home(&self.context.id, get_partition(&topic));
-        let end_epoch = if is_home { self.find_newest_old_key(topic, cutoff)? } else { Epoch::MAX };
+        // A fallback replica or former primary replica never gets the later keys, and has only a
+        // part of each epoch.
+        let is_primary = self.topology.is_primary(&self.context.id, get_partition(&topic));
+        let end_epoch =
+            if is_primary { self.find_newest_old_key(topic, cutoff)? } else { Epoch::MAX };
         let mut cursors = Vec::new();
         for class in [Class::Urgent, Class::Message, Class::Bulk] {
             let bounds = [1, end_epoch - 1].map(|epoch| Bucket { class, epoch });
             for (bucket, digest) in self.writer.store().list_buckets(&topic, bounds, usize::MAX)? {
                 let cursor = EventCursor { topic, bucket, position: digest.count - 1 };
                 if self.is_stored_before(cursor, cutoff)?
-                    && (!is_home || self.is_epoch_replaced(topic, bucket.epoch, cutoff)?)
+                    && (!is_primary || self.is_epoch_replaced(topic, bucket.epoch, cutoff)?)
                 {
-                    if is_home {
+                    if is_primary {
                         self.writer.mark_expired(&topic, bucket.epoch)?;
                     }
                     cursors.push(cursor);
@@ -252,7 +255,7 @@ impl Holder {
             }
         }
         // Its copies may be the only ones, and of the current epoch.
-        if !is_home && !cursors.is_empty() && !self.is_handed_over(topic) {
+        if !is_primary && !cursors.is_empty() && !self.is_handed_over(topic) {
             if self.retention.unconfirmed_topics.len() < MAX_UNCONFIRMED_TOPICS {
                 self.retention.unconfirmed_topics.push(topic);
             }

@@ -1,6 +1,6 @@
 //! Decides when the store is full.
 
-use super::Holder;
+use super::Replica;
 use crate::message::RouterInput;
 use crate::storage::Result;
 
@@ -20,7 +20,7 @@ impl Space {
     }
 }
 
-impl Holder {
+impl Replica {
     pub(super) fn is_full(&self) -> bool {
         self.writer.log_length() + self.writer.staged_length() as u64 >= self.space.max_log_length
     }

@@ -1,22 +1,22 @@
 //! Validates an event against the store, and adds it to the next commit.
 //!
-//! A member cannot recompute the wraps of key events that precede its grant, and a stand-in may have
-//! no other source. So a key event is stored even without all its wraps, which suffices for the
-//! control events that depend on it. No receipt covers such a copy and no message is stored under
-//! it, or an edge could strip the wraps and have unreadable events reported as saved.
+//! A member cannot recompute the wraps of key events that precede its grant, and a fallback replica
+//! may have no other source. So a key event is stored even without all its wraps, which suffices
+//! for the control events that depend on it. No receipt covers such a copy and no message is stored
+//! under it, or an edge could strip the wraps and have unreadable events reported as saved.
 
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::get_partition;
 use hoska_wire::{Class, Envelope, EventId, Seal};
 
-use super::Holder;
+use super::Replica;
 use super::offer::{Change, merge_change};
 use crate::invitation_archive::extract_invitation;
 use crate::refusal::FULL;
 use crate::storage::Result;
 use crate::store::Bucket;
 
-/// The result of [`Holder::stage_event`].
+/// The result of [`Replica::stage_event`].
 pub(super) enum Staging {
     /// The event is part of the next commit.
     New,
@@ -26,7 +26,7 @@ pub(super) enum Staging {
     Refused(Refusal),
 }
 
-impl Holder {
+impl Replica {
     /// Adds an event to the next commit. With `is_live`, subscribers receive it after that.
     pub(super) fn stage_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<Staging> {
         if self.is_redundant(envelope)? || self.context.is_omitted(envelope) {
@@ -58,7 +58,7 @@ impl Holder {
         if !envelope.is_complete() {
             self.repairs.record_missing_wraps(topic, id);
         } else if matches!(envelope.header().seal, Seal::Root { .. })
-            && !self.topology.is_home(&self.context.id, get_partition(&topic))
+            && !self.topology.is_primary(&self.context.id, get_partition(&topic))
         {
             // A create event is long, and nearly every subscriber has it. The others fetch it.
         } else if is_live && envelope.header().class != Class::Bulk {

@@ -5,10 +5,11 @@ use std::collections::HashMap;
 use hoska_wire::{Class, Topic};
 
 /// The capacity of an edge, in the units of [`crate::cost::get_publish_cost`]. It must take the
-/// holders much less than the publish timeout, or an overload turns all work into timeouts.
+/// replicas much less than the publish timeout, or an overload turns all work into timeouts.
 pub(super) const EDGE_CAPACITY: usize = 32 << 20;
-/// A holder has room for several edges. It is better that an edge refuses, before any work is done.
-pub(super) const HOLDER_CAPACITY: usize = 4 * EDGE_CAPACITY;
+/// A replica has room for several edges. It is better that an edge refuses, before any work is
+/// done.
+pub(super) const REPLICA_CAPACITY: usize = 4 * EDGE_CAPACITY;
 
 #[derive(Debug, Default)]
 pub(super) struct Admission<const CAPACITY: usize> {

@@ -1,31 +1,31 @@
 //! Decides which partitions this relay has caught up on.
 //!
 //! The only evidence is the [`CopyReport`] of each other relay, since any of them may hold a copy as
-//! a stand-in or a former home. A report stays valid while this relay hears that one and stores what
-//! is published. After any gap it requests a new one. Nothing here is stored, because a stored claim
-//! would be rolled back along with the disk.
+//! a fallback replica or a former primary replica. A report stays valid while this relay hears that
+//! one and stores what is published. After any gap it requests a new one. Nothing here is stored,
+//! because a stored claim would be rolled back along with the disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::RelayId;
-use hoska_wire::placement::{HOME_COUNT, PARTITION_COUNT, Partition};
+use hoska_wire::placement::{PARTITION_COUNT, PRIMARY_COUNT, Partition};
 
 use super::Router;
 use crate::endpoint::Time;
 use crate::message::{ArchiveSource, Peer};
-use crate::protocol::{CopyReport, HolderState, PeerFrame, PeerRequestId};
+use crate::protocol::{CopyReport, PeerFrame, PeerRequestId, ReplicaState};
 use crate::topology::{PartitionSet, Topology};
 
-/// A longer silence of a link is a gap. It is below the time after which an edge turns to stand-ins,
-/// so a relay notices a partition before the other side can save without its side.
+/// A longer silence of a link is a gap. It is below the time after which an edge turns to fallback
+/// replicas, so a relay notices a partition before the other side can save without its side.
 pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a relay waits for all other links before it first does without one.
 const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct Completeness {
-    /// The partitions that this relay is home to.
-    homes: PartitionSet,
+    /// The partitions that this relay is primary replica to.
+    primaries: PartitionSet,
     /// The relays that have had a link since the start.
     sources: BTreeMap<RelayId, Source>,
     links_expected_until: Time,
@@ -34,7 +34,7 @@ pub(super) struct Completeness {
     /// Those of them of which every relay that is heard has nothing more.
     caught_up: PartitionSet,
     /// The partitions whose answers are complete. It can change with every event, so peers are told
-    /// only of [`HolderState::complete`], which includes it.
+    /// only of [`ReplicaState::complete`], which includes it.
     pub verified: PartitionSet,
 }
 
@@ -62,11 +62,11 @@ struct Source {
 }
 
 impl Source {
-    fn apply_report(&mut self, homes: PartitionSet, directory_version: u64) {
+    fn apply_report(&mut self, primaries: PartitionSet, directory_version: u64) {
         let Some(CopyReport { scan, pending, has_unread_range, .. }) = self.report else { return };
         if scan.directory_version == directory_version {
             let scanned = (0..scan.next_partition.min(PARTITION_COUNT)).collect();
-            self.scanned = (self.scanned | scanned) & homes;
+            self.scanned = (self.scanned | scanned) & primaries;
         }
         self.current = self.scanned - pending;
         self.copied = self.copied | self.current;
@@ -76,7 +76,8 @@ impl Source {
         }
     }
 
-    /// Returns true if the report covers `partition`, whose homes offer its archive to every relay.
+    /// Returns true if the report covers `partition`, whose primary replicas offer its archive to
+    /// every relay.
     fn is_archive_copied(&self, partition: Partition, directory_version: u64) -> bool {
         self.report.is_some_and(|CopyReport { scan, pending, .. }| {
             scan.directory_version == directory_version
@@ -89,7 +90,7 @@ impl Source {
 impl Completeness {
     pub fn new(id: &RelayId, topology: &Topology, now: Time) -> Self {
         Self {
-            homes: topology.list_home_partitions(id),
+            primaries: topology.list_primary_partitions(id),
             sources: BTreeMap::new(),
             links_expected_until: now + LINK_TIMEOUT,
             established: PartitionSet::default(),
@@ -99,7 +100,7 @@ impl Completeness {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.caught_up == self.homes
+        self.caught_up == self.primaries
     }
 }
 
@@ -112,7 +113,7 @@ impl Router {
         }
         let source = completeness.sources.entry(peer.id).or_default();
         (source.scanned, source.stood_in) = Default::default();
-        source.required = completeness.homes - source.copied;
+        source.required = completeness.primaries - source.copied;
         self.request_copy_report(peer);
     }
 
@@ -148,34 +149,35 @@ impl Router {
         (source.stood_in, self.is_completeness_stale) = (report.stood_in, true);
         if source.request_id == report.request_id {
             source.report = Some(report);
-            source.apply_report(self.completeness.homes, self.topology.directory().version);
+            source.apply_report(self.completeness.primaries, self.topology.directory().version);
         }
     }
 
-    /// Keeps the evidence only for the partitions that this relay remains home to.
-    pub(super) fn update_home_partitions(&mut self, now: Time) {
+    /// Keeps the evidence only for the partitions that this relay remains primary replica to.
+    pub(super) fn update_primary_partitions(&mut self, now: Time) {
         let (completeness, directory) = (&mut self.completeness, self.topology.directory());
-        let homes = self.topology.list_home_partitions(&self.context.id);
-        completeness.homes = homes;
+        let primaries = self.topology.list_primary_partitions(&self.context.id);
+        completeness.primaries = primaries;
         // A relay that has never had a link was complete only as the single one of its directory.
-        let kept = if completeness.sources.is_empty() { PartitionSet::default() } else { homes };
+        let kept =
+            if completeness.sources.is_empty() { PartitionSet::default() } else { primaries };
         completeness.established = completeness.established & kept;
         completeness.links_expected_until = now + LINK_TIMEOUT;
         completeness.sources.retain(|id, source| {
             let Source { scanned, current, copied, required, verified, .. } = source;
             [scanned, current, copied, required, verified]
                 .into_iter()
-                .for_each(|set| *set = *set & homes);
+                .for_each(|set| *set = *set & primaries);
             if self.peers.contains_key(id) {
-                source.required = homes - source.copied;
-                source.apply_report(homes, directory.version);
+                source.required = primaries - source.copied;
+                source.apply_report(primaries, directory.version);
             }
             directory.find_relay(id).is_some()
         });
         self.is_completeness_stale = true;
     }
 
-    /// Lists the holders whose invitations a receipt for `partition` waits for.
+    /// Lists the replicas whose invitations a receipt for `partition` waits for.
     pub(super) fn list_archive_sources(
         &self,
         partition: Partition,
@@ -184,12 +186,13 @@ impl Router {
         if self.state.complete.contains(partition) {
             return Vec::new();
         }
-        let homes = self.topology.get_homes(partition);
-        let holders = self.routes[usize::from(partition)].iter_peers().map(|peer| peer.id);
-        let mut ids = Vec::from_iter(holders.filter(|id| self.is_heard(id, now)));
+        let primaries = self.topology.get_primaries(partition);
+        let replicas = self.routes[usize::from(partition)].iter_peers().map(|peer| peer.id);
+        let mut ids = Vec::from_iter(replicas.filter(|id| self.is_reachable_without_gap(id, now)));
         if ids.is_empty() {
-            // An unavailable home may never answer, so it is a source only if there is no other.
-            ids.extend(homes.iter().filter(|id| self.is_heard(id, now)));
+            // An unavailable primary replica may never answer, so it is a source only if there is
+            // no other.
+            ids.extend(primaries.iter().filter(|id| self.is_reachable_without_gap(id, now)));
         }
         let mut sources = Vec::new();
         for id in ids {
@@ -197,7 +200,7 @@ impl Router {
             let Some(((peer, state), source)) = source else { continue };
             let is_complete = state.complete.contains(partition);
             let is_copied = source.current.contains(partition)
-                || (homes.contains(&id)
+                || (primaries.contains(&id)
                     && source.is_archive_copied(partition, self.topology.directory().version));
             if !is_copied {
                 sources.push(ArchiveSource { peer, request_id: source.request_id, is_complete });
@@ -208,17 +211,19 @@ impl Router {
         sources
     }
 
-    /// Returns true while a starting relay lacks the link to a home that may have further invitations.
-    pub(super) fn awaits_home_links(&self, partition: Partition, now: Time) -> bool {
-        let homes = self.topology.get_homes(partition);
-        let is_linked = |id: &RelayId| *id == self.context.id || self.is_heard(id, now);
+    /// Returns true while a starting relay lacks the link to a primary replica that may have
+    /// further invitations.
+    pub(super) fn awaits_primary_links(&self, partition: Partition, now: Time) -> bool {
+        let primaries = self.topology.get_primaries(partition);
+        let is_linked =
+            |id: &RelayId| *id == self.context.id || self.is_reachable_without_gap(id, now);
         let is_complete = |id: &RelayId| {
             self.find_peer(id).is_some_and(|(_, state)| state.complete.contains(partition))
         };
-        self.is_starting && !homes.iter().all(is_linked) && !homes.iter().any(is_complete)
+        self.is_starting && !primaries.iter().all(is_linked) && !primaries.iter().any(is_complete)
     }
 
-    /// Tells the holder whether every other relay has this directory. A report shows that the
+    /// Tells the replica whether every other relay has this directory. A report shows that the
     /// announcement is not from before a gap, as the buffered input of a paused process would be.
     fn update_unanimous_directory(&self, now: Time) {
         let directory = self.topology.directory();
@@ -226,7 +231,7 @@ impl Router {
             let report = self.completeness.sources.get(id).and_then(|source| source.report);
             let link = self.peers.get(id).and_then(|connection| self.links.get(*connection));
             let announcement = link.and_then(|link| link.announcement.as_ref());
-            self.is_heard(id, now)
+            self.is_reachable_without_gap(id, now)
                 && report.is_some_and(|report| report.scan.directory_version == directory.version)
                 && announcement.is_some_and(|(page, _)| page.is_page_of(self.topology.signed()))
         };
@@ -238,45 +243,46 @@ impl Router {
 
     pub(super) fn update_completeness(&mut self, now: Time) {
         self.update_unanimous_directory(now);
-        let Completeness { homes, established, links_expected_until, .. } = self.completeness;
+        let Completeness { primaries, established, links_expected_until, .. } = self.completeness;
         // The partitions that lack the evidence of one relay, of two, and of one that is required.
         let [mut lack_one, mut lack_two, mut lack_required] = [PartitionSet::default(); 3];
         // The same where a relay counts as absent while it has an unread range or has stood in.
-        let [mut doubted_once, mut unverified] = [PartitionSet::default(); 2];
+        let [mut unverified_once, mut unverified] = [PartitionSet::default(); 2];
         let (mut lack_heard, mut lacking) = (PartitionSet::default(), Vec::new());
         let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
         for id in relays.filter(|id| *id != self.context.id) {
             let source = self.completeness.sources.get(&id);
-            let heard_source = source.filter(|_| self.is_heard(&id, now));
-            let missing = heard_source.map_or(homes, |source| homes - source.current);
+            let heard_source = source.filter(|_| self.is_reachable_without_gap(&id, now));
+            let missing = heard_source.map_or(primaries, |source| primaries - source.current);
             let required = source.map(|source| source.required).unwrap_or_default();
             (lack_one, lack_two) = (lack_one | missing, lack_two | (lack_one & missing));
             lack_required = lack_required | required;
             let has_unread_range =
                 source.and_then(|it| it.report).is_some_and(|it| it.has_unread_range);
             let stood_in = source.map(|source| source.stood_in).unwrap_or_default();
-            let doubted = if has_unread_range { homes } else { missing | stood_in };
+            let unverified_by_source =
+                if has_unread_range { primaries } else { missing | stood_in };
             let never_verified = source.map(|it| it.copied - it.verified).unwrap_or_default();
-            unverified = unverified | (doubted_once & doubted) | never_verified;
-            doubted_once = doubted_once | doubted;
+            unverified = unverified | (unverified_once & unverified_by_source) | never_verified;
+            unverified_once = unverified_once | unverified_by_source;
             if heard_source.is_some() {
                 lack_heard = lack_heard | missing;
             }
             lacking.push((id, if heard_source.is_some() { missing } else { required }, missing));
         }
         // A saved event is on two relays, so the evidence of all others but one covers it.
-        let dispensable = if self.topology.get_homes(0).len() < HOME_COUNT {
+        let dispensable = if self.topology.get_primaries(0).len() < PRIMARY_COUNT {
             PartitionSet::default()
         } else if now < links_expected_until {
             established
         } else {
             PartitionSet::ALL
         };
-        let stored = if self.state.can_store() { homes } else { PartitionSet::default() };
+        let stored = if self.state.can_store() { primaries } else { PartitionSet::default() };
         let complete = stored - lack_required - lack_two - (lack_one - dispensable);
         let established = established | complete;
         let caught_up = (established & stored) - lack_required - lack_heard;
-        self.set_state(HolderState { complete, ..self.state });
+        self.set_state(ReplicaState { complete, ..self.state });
         self.completeness.verified = complete - unverified;
         self.completeness.established = established;
         self.completeness.caught_up = caught_up;
@@ -285,6 +291,6 @@ impl Router {
             (!(awaited | (missing - established)).is_empty()).then_some(id)
         });
         *self.context.awaited_relays.lock() = awaited.collect();
-        self.context.metrics.catching_up_partitions.set((homes - caught_up).len() as i64);
+        self.context.metrics.catching_up_partitions.set((primaries - caught_up).len() as i64);
     }
 }

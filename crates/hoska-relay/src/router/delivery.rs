@@ -1,4 +1,4 @@
-//! Merges what the holders push into one stream of new events for the shards.
+//! Merges what the replicas push into one stream of new events for the shards.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -86,8 +86,8 @@ impl Router {
             let is_duplicate = self.deliveries.recent_events.get(&id).is_some();
             let new_event =
                 if is_duplicate { None } else { self.verify_push(peer, topic, id, bytes) };
-            self.ledgers
-                .edit(topic, |ledger| ledger.record_push(peer, id, new_event.is_some(), now));
+            self.trackers
+                .edit(topic, |tracker| tracker.record_push(peer, id, new_event.is_some(), now));
             if let Some(envelope) = new_event {
                 self.deliver_event(&envelope, now);
             }

@@ -7,7 +7,7 @@ use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage
 use super::Router;
 use crate::context::Confirmation;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::message::{HolderInput, Message, Peer, ShardInput};
+use crate::message::{Message, Peer, ReplicaInput, ShardInput};
 use crate::protocol::PeerFrame;
 use crate::topology::Topology;
 
@@ -30,9 +30,9 @@ impl Router {
         for shard in 0..self.context.shard_count {
             self.send_to_shard(shard, ShardInput::Topology(topology.clone()));
         }
-        self.send_to_holder(HolderInput::Topology(topology.clone()));
+        self.send_to_replica(ReplicaInput::Topology(topology.clone()));
         self.messages.push(Message::Topology(topology));
-        self.update_home_partitions(now);
+        self.update_primary_partitions(now);
         self.are_routes_stale = true;
         self.confirm_directory();
     }

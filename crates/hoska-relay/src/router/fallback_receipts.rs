@@ -1,9 +1,11 @@
-//! Withholds the receipts of a publish with a stand-in until the homes know that they lack its events.
+//! Withholds the receipts of a publish with a fallback replica until the primary replicas know that
+//! they lack its events.
 //!
-//! Any two homes include one of two that have saved an event, but need not include a stand-in. So a
-//! home must not answer as complete from the moment at which a stand-in's receipt can make an event
-//! saved until it has copied that. Either signer may be cut off from the home, so the
-//! [`CopyReport`](crate::protocol::CopyReport) of each says so.
+//! Any two primary replicas include one of two that have saved an event, but need not include a
+//! fallback replica. So a primary replica must not answer as complete from the moment at which a
+//! fallback replica's receipt can make an event saved until it has copied that. Either signer may
+//! be cut off from the primary replica, so the [`CopyReport`](crate::protocol::CopyReport) of each
+//! says so.
 
 use hoska_wire::frame::Receipt;
 
@@ -16,9 +18,10 @@ use crate::protocol::PeerFrame;
 pub(super) struct WithheldReceipt {
     request: PeerRequest,
     receipt: Receipt,
-    /// Each home with the number of reports that it must have acknowledged.
-    homes: Vec<(Peer, u64)>,
-    /// A home that takes longer has a gap, or is faulty. It must not keep events from being saved.
+    /// Each primary replica with the number of reports that it must have acknowledged.
+    primaries: Vec<(Peer, u64)>,
+    /// A primary replica that takes longer has a gap, or is faulty. It must not keep events from
+    /// being saved.
     deadline: Time,
 }
 
@@ -27,12 +30,13 @@ impl Router {
         &mut self,
         request: PeerRequest,
         receipt: Receipt,
-        homes: Vec<Peer>,
+        primaries: Vec<Peer>,
         now: Time,
     ) {
-        let add_count = |home: Peer| Some((home, self.links.get(home.link?)?.sent_report_count));
-        let homes = homes.into_iter().filter_map(add_count).collect();
-        let withheld = WithheldReceipt { request, receipt, homes, deadline: now + GAP_TIMEOUT };
+        let add_count =
+            |primary: Peer| Some((primary, self.links.get(primary.link?)?.sent_report_count));
+        let primaries = primaries.into_iter().filter_map(add_count).collect();
+        let withheld = WithheldReceipt { request, receipt, primaries, deadline: now + GAP_TIMEOUT };
         self.release_receipt(withheld, now);
     }
 
@@ -51,12 +55,12 @@ impl Router {
 
     /// Sends the receipt, or keeps it for later.
     fn release_receipt(&mut self, withheld: WithheldReceipt, now: Time) {
-        let is_awaited = |&(home, report_count): &(Peer, u64)| {
-            let link = home.link.and_then(|connection| self.links.get(connection));
+        let is_awaited = |&(primary, report_count): &(Peer, u64)| {
+            let link = primary.link.and_then(|connection| self.links.get(connection));
             link.is_some_and(|link| link.acknowledged_report_count < report_count)
-                && self.is_heard(&home.id, now)
+                && self.is_reachable_without_gap(&primary.id, now)
         };
-        if now < withheld.deadline && withheld.homes.iter().any(is_awaited) {
+        if now < withheld.deadline && withheld.primaries.iter().any(is_awaited) {
             return self.withheld_receipts.push(withheld);
         }
         let WithheldReceipt { request: PeerRequest { peer, request_id, .. }, receipt, .. } =

@@ -13,8 +13,8 @@ use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
 use crate::context::Confirmation;
 use crate::endpoint::{ConnectionKey, OutputState, TICK_INTERVAL, Time, Traffic};
-use crate::message::{HolderInput, Message, Peer};
-use crate::protocol::{HolderState, MAX_PEER_FRAME_LENGTH, PeerFrame};
+use crate::message::{Message, Peer, ReplicaInput};
+use crate::protocol::{MAX_PEER_FRAME_LENGTH, PeerFrame, ReplicaState};
 use crate::refusal::OVERLOADED;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,7 +30,7 @@ const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(4);
 /// With more than 16 links the interval grows instead of the number of writes, up to the maximum.
 const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(250);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
-/// After this much silence, queries prefer another holder.
+/// After this much silence, queries prefer another replica.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 /// After this much silence, requests no longer count on the relay. The link stays open, because a
 /// congested network causes such silences, and a new link makes devices compare and read again.
@@ -45,7 +45,7 @@ const MAX_UNKNOWN_LINKS: usize = 16;
 pub(super) struct Link {
     id: RelayId,
     phase: Phase,
-    state: HolderState,
+    state: ReplicaState,
     pub assembler: DirectoryAssembler,
     /// The peer's last page, and the confirmation of its directory.
     pub announcement: Option<(DirectoryPage, Confirmation)>,
@@ -148,7 +148,7 @@ impl Router {
         let connection = self.links.insert(Link {
             id,
             phase: Phase::Unknown,
-            state: HolderState::default(),
+            state: ReplicaState::default(),
             assembler: DirectoryAssembler::default(),
             announcement: None,
             sent_report_count: 0,
@@ -254,7 +254,7 @@ impl Router {
         self.peers.insert(peer.id, connection);
         self.informed_relays.insert(peer.id);
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
-        self.send_to_holder(HolderInput::LinkUp(peer));
+        self.send_to_replica(ReplicaInput::LinkUp(peer));
         self.add_source(peer, now);
         self.confirm_directory();
     }
@@ -273,11 +273,11 @@ impl Router {
         self.peers.remove(&peer.id);
         self.context.metrics.connected_relays.set(self.peers.len() as i64);
         self.serving.remove_edge(peer);
-        self.send_to_holder(HolderInput::LinkDown(peer.id));
+        self.send_to_replica(ReplicaInput::LinkDown(peer.id));
         (self.are_routes_stale, self.is_completeness_stale) = (true, true);
     }
 
-    pub(super) fn set_peer_state(&mut self, peer: Peer, state: HolderState) {
+    pub(super) fn set_peer_state(&mut self, peer: Peer, state: ReplicaState) {
         if let Some(link) = peer.link.and_then(|connection| self.links.get_mut(connection)) {
             link.state = state;
             self.are_routes_stale = true;
@@ -285,7 +285,7 @@ impl Router {
     }
 
     /// Returns how to reach a relay, and what it advertises.
-    pub(super) fn find_peer(&self, id: &RelayId) -> Option<(Peer, &HolderState)> {
+    pub(super) fn find_peer(&self, id: &RelayId) -> Option<(Peer, &ReplicaState)> {
         if *id == self.context.id {
             return Some((self.get_local_peer(), &self.state));
         }
@@ -300,7 +300,7 @@ impl Router {
     }
 
     /// Returns true if the relay `id` has a link that is not in a gap.
-    pub(super) fn is_heard(&self, id: &RelayId, now: Time) -> bool {
+    pub(super) fn is_reachable_without_gap(&self, id: &RelayId, now: Time) -> bool {
         let link = self.peers.get(id).and_then(|connection| self.links.get(*connection));
         link.is_some_and(|link| now <= link.last_received + GAP_TIMEOUT)
     }

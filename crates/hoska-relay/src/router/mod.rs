@@ -1,7 +1,7 @@
 //! The links to other relays, and everything that travels over them.
 //!
-//! As an edge, the router sends devices' requests to the holders of their topics and merges what
-//! those push. As a holder, it passes requests on to the store and pushes new events to edges. It
+//! As an edge, the router sends devices' requests to the replicas of their topics and merges what
+//! those push. As a replica, it passes requests on to the store and pushes new events to edges. It
 //! treats its own relay as one more peer, whose link is a queue.
 
 mod admission;
@@ -32,7 +32,7 @@ use std::time::Duration;
 use hoska_wire::RelayId;
 use hoska_wire::signature::PublicKey;
 
-use self::checkpoints::Ledgers;
+use self::checkpoints::DigestTrackers;
 use self::completeness::Completeness;
 use self::delivery::Deliveries;
 use self::link::Link;
@@ -49,8 +49,8 @@ use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
     UplinkDelays,
 };
-use crate::message::{HolderInput, Message, Peer, PeerRequest, RouterInput, ShardInput};
-use crate::protocol::{HolderState, PeerFrame, PeerRequestId};
+use crate::message::{Message, Peer, PeerRequest, ReplicaInput, RouterInput, ShardInput};
+use crate::protocol::{PeerFrame, PeerRequestId, ReplicaState};
 use crate::router::fallback_receipts::WithheldReceipt;
 use crate::topology::{Topology, iter_partitions};
 
@@ -74,17 +74,17 @@ pub(crate) struct Router {
     next_push: Time,
     /// The frames that this relay has sent to itself.
     local_frames: VecDeque<PeerFrame>,
-    /// The state of this relay as a holder.
-    state: HolderState,
+    /// The state of this relay as a replica.
+    state: ReplicaState,
     /// What peers were last told.
-    advertised_state: HolderState,
+    advertised_state: ReplicaState,
     completeness: Completeness,
     is_completeness_stale: bool,
     routes: Vec<Route>,
     are_routes_stale: bool,
     reports: Reports,
     deliveries: Deliveries,
-    ledgers: Ledgers,
+    trackers: DigestTrackers,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
     upload_copies: BTreeMap<PeerRequestId, PendingCopy>,
@@ -120,13 +120,13 @@ impl Router {
             has_deferred_pushes: false,
             next_push: now,
             local_frames: VecDeque::new(),
-            state: HolderState { is_available: true, ..HolderState::default() },
-            advertised_state: HolderState { is_available: true, ..HolderState::default() },
+            state: ReplicaState { is_available: true, ..ReplicaState::default() },
+            advertised_state: ReplicaState { is_available: true, ..ReplicaState::default() },
             routes: iter_partitions().map(|_| Route::default()).collect(),
             are_routes_stale: true,
             reports: Reports::default(),
             deliveries: Deliveries::default(),
-            ledgers: Ledgers::default(),
+            trackers: DigestTrackers::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
             upload_copies: BTreeMap::new(),
@@ -165,9 +165,9 @@ impl Router {
         self.messages.push(Message::Shard(shard, input));
     }
 
-    fn send_to_holder(&mut self, input: HolderInput) {
-        self.probes.record_holder_input();
-        self.messages.push(Message::Holder(input));
+    fn send_to_replica(&mut self, input: ReplicaInput) {
+        self.probes.record_replica_input();
+        self.messages.push(Message::Replica(input));
     }
 
     /// Applies what the last input left to do: changes of routes, and frames to this relay.
@@ -199,12 +199,19 @@ impl Router {
             PeerFrame::Heartbeat => {}
             PeerFrame::Subscribe(topics) => self.serve_subscriptions(peer, topics),
             PeerFrame::Unsubscribe(topics) => self.serving.unsubscribe(peer, topics),
-            PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in, is_repair } => {
+            PeerFrame::Publish {
+                request_id,
+                topic,
+                class,
+                envelopes,
+                has_fallback_replica,
+                is_repair,
+            } => {
                 self.serve_publish(
                     PeerRequest { peer, request_id, topic },
                     class,
                     &envelopes,
-                    has_stand_in,
+                    has_fallback_replica,
                     is_repair,
                     now,
                 );
@@ -229,7 +236,7 @@ impl Router {
             }
             PeerFrame::Push { topic, events } => self.handle_push(peer, topic, events, now),
             PeerFrame::Digest { topic, digest } => {
-                self.ledgers.edit(topic, |ledger| ledger.record_digest(peer, digest, now));
+                self.trackers.edit(topic, |tracker| tracker.record_digest(peer, digest, now));
             }
             PeerFrame::RequestUpload { request_id, key } => {
                 self.serve_upload(peer, request_id, key, now)
@@ -244,12 +251,12 @@ impl Router {
                 self.serve_pull(PeerRequest { peer, request_id, topic }, request, is_scan, now);
             }
             PeerFrame::RequestCopyReport(request_id) => {
-                self.send_to_holder(HolderInput::RequestCopyReport(peer, request_id));
+                self.send_to_replica(ReplicaInput::RequestCopyReport(peer, request_id));
             }
             PeerFrame::CopyReport(report) => self.record_copy_report(peer, report),
             PeerFrame::CopyReportReceived => self.record_report_acknowledgment(peer, now),
             PeerFrame::Replication(frame) => {
-                self.send_to_holder(HolderInput::Replication(peer, frame));
+                self.send_to_replica(ReplicaInput::Replication(peer, frame));
             }
         }
     }
@@ -268,16 +275,16 @@ impl Endpoint for Router {
                 self.start_upload_copy(client, key, source, now)
             }
             RouterInput::Broadcast { topic, payload } => {
-                let holders = Vec::from_iter(self.get_route(&topic).iter_peers());
-                self.send_to_all(holders, PeerFrame::Broadcast { topic, payload });
+                let replicas = Vec::from_iter(self.get_route(&topic).iter_peers());
+                self.send_to_all(replicas, PeerFrame::Broadcast { topic, payload });
             }
             RouterInput::ShardProbed { shard, write_lag } => {
                 self.finish_shard_probe(shard, write_lag, now);
             }
             RouterInput::Send(peer, frame) => self.send_frame(peer, frame),
             RouterInput::SendCopyReport(peer, report) => self.send_copy_report(peer, report),
-            RouterInput::StandInReceipt { request, receipt, homes } => {
-                self.withhold_receipt(request, receipt, homes, now)
+            RouterInput::FallbackReplicaReceipt { request, receipt, primaries } => {
+                self.withhold_receipt(request, receipt, primaries, now)
             }
             RouterInput::ReadDone { peer, frame, requester, cost } => {
                 self.serving.reads.release(requester, cost);
@@ -289,9 +296,9 @@ impl Endpoint for Router {
             RouterInput::Digests(digests) => {
                 digests.into_iter().for_each(|(topic, digest)| self.push_digest(topic, digest));
             }
-            RouterInput::Full(is_full) => self.set_state(HolderState { is_full, ..self.state }),
+            RouterInput::Full(is_full) => self.set_state(ReplicaState { is_full, ..self.state }),
             RouterInput::Ingested { topic, cost } => self.serving.release_publish(&topic, cost),
-            RouterInput::HolderProbed => self.probes.finish_holder_probe(),
+            RouterInput::ReplicaProbed => self.probes.finish_replica_probe(),
             RouterInput::DeviceDirectory(page) => self.receive_device_directory(page, now),
             RouterInput::Directory(signed) => {
                 self.update_directory(self.topology.try_update(signed), now)
@@ -340,8 +347,8 @@ impl Endpoint for Router {
         }
         self.maintain_links(now);
         self.send_probes(now);
-        let is_available = !self.is_shutting_down && !self.probes.is_holder_stalled(now);
-        self.set_state(HolderState { is_available, ..self.state });
+        let is_available = !self.is_shutting_down && !self.probes.is_replica_stalled(now);
+        self.set_state(ReplicaState { is_available, ..self.state });
         self.is_completeness_stale = true;
         self.finish_step(now);
         self.advance_all_pulls(now);
@@ -416,7 +423,7 @@ impl Endpoint for Router {
 
     fn begin_shutdown(&mut self, now: Time) {
         self.is_shutting_down = true;
-        self.set_state(HolderState { is_available: false, ..self.state });
+        self.set_state(ReplicaState { is_available: false, ..self.state });
         self.finish_step(now);
     }
 

@@ -1,18 +1,18 @@
-//! Measures how far the shards and the holder are behind, by sending probes through their queues.
+//! Measures how far the shards and the replica are behind, by sending probes through their queues.
 
 use std::time::Duration;
 
 use super::Router;
 use crate::endpoint::Time;
-use crate::message::{HolderInput, Message, ShardInput};
+use crate::message::{Message, ReplicaInput, ShardInput};
 
 /// While a shard is this far behind, the edge refuses ordinary messages. It is above the lag
 /// that the devices of a failed relay cause when they move here.
 const MAX_FAN_OUT_LAG: Duration = Duration::from_millis(500);
 /// A shard that is this far behind gets no more events, which bounds its queue.
 const SHARD_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// A holder that is this far behind is advertised as unavailable.
-const HOLDER_STALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// A replica that is this far behind is advertised as unavailable.
+const REPLICA_STALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default)]
 struct Probe {
@@ -46,28 +46,28 @@ struct ShardProbe {
 #[derive(Debug)]
 pub(super) struct Probes {
     shards: Vec<ShardProbe>,
-    holder: Probe,
+    replica: Probe,
 }
 
 impl Probes {
     pub fn new(shard_count: usize) -> Self {
-        Self { shards: vec![ShardProbe::default(); shard_count], holder: Probe::default() }
+        Self { shards: vec![ShardProbe::default(); shard_count], replica: Probe::default() }
     }
 
     pub fn record_shard_input(&mut self, shard: usize) {
         self.shards[shard].probe.has_work = true;
     }
 
-    pub fn record_holder_input(&mut self) {
-        self.holder.has_work = true;
+    pub fn record_replica_input(&mut self) {
+        self.replica.has_work = true;
     }
 
-    pub fn finish_holder_probe(&mut self) {
-        self.holder.sent_at = None;
+    pub fn finish_replica_probe(&mut self) {
+        self.replica.sent_at = None;
     }
 
-    pub fn is_holder_stalled(&self, now: Time) -> bool {
-        self.holder.get_age(now) > HOLDER_STALL_TIMEOUT
+    pub fn is_replica_stalled(&self, now: Time) -> bool {
+        self.replica.get_age(now) > REPLICA_STALL_TIMEOUT
     }
 
     pub fn is_shard_stalled(&self, shard: usize) -> bool {
@@ -89,8 +89,8 @@ impl Router {
                 self.messages.push(Message::Shard(index, ShardInput::Probe));
             }
         }
-        if self.probes.holder.try_start(now) {
-            self.messages.push(Message::Holder(HolderInput::Probe));
+        if self.probes.replica.try_start(now) {
+            self.messages.push(Message::Replica(ReplicaInput::Probe));
         }
     }
 

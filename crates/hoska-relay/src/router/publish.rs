@@ -1,10 +1,10 @@
-//! Sends a device's publish to the holders of its topic, and returns their receipts.
+//! Sends a device's publish to the replicas of its topic, and returns their receipts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::{Class, EventId};
 
 use super::Router;
@@ -16,8 +16,8 @@ use crate::message::{DevicePublish, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
 
-/// After this long, stand-ins are asked in place of the holders that have not answered.
-const STAND_IN_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long, fallback replicas are asked in place of the replicas that have not answered.
+const FALLBACK_REPLICA_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long, a publish is refused if it has no outcome, and forgotten.
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -33,7 +33,7 @@ struct PendingPublish {
     started_at: Time,
     attempts: Vec<Attempt>,
     /// See [`PeerFrame::Publish`].
-    has_stand_in: bool,
+    has_fallback_replica: bool,
     /// True once the device has enough receipts or a refusal. Later receipts are still forwarded.
     has_outcome: bool,
 }
@@ -42,7 +42,7 @@ struct Attempt {
     peer: Peer,
     started_at: Time,
     result: Option<Result<(), Refusal>>,
-    /// The events of a repair that the holder stores, although it is too full for the others.
+    /// The events of a repair that the replica stores, although it is too full for the others.
     stored_ids: BTreeSet<EventId>,
 }
 
@@ -70,7 +70,8 @@ impl PendingPublish {
         })
     }
 
-    /// A full holder must not hide that another could deliver the events if it had their dependencies.
+    /// A full replica must not hide that another could deliver the events if it had their
+    /// dependencies.
     fn select_refusal(&self) -> Option<&Refusal> {
         self.iter_refusals().min_by_key(|refusal| matches!(refusal, Refusal::Full { .. }))
     }
@@ -99,29 +100,32 @@ impl Router {
             let frame = RelayFrame::Refused { request_id: request.request_id, refusal: OVERLOADED };
             return self.respond_to_publish(&request, frame, request.cost);
         }
-        self.copy_to_inbox_holders(&request, now);
+        self.copy_to_inbox_replicas(&request, now);
         let request_id = self.allocate_request_id();
-        let attempts = Vec::with_capacity(HOME_COUNT);
+        let attempts = Vec::with_capacity(PRIMARY_COUNT);
         let publish = PendingPublish {
             request,
             started_at: now,
             attempts,
-            has_stand_in: false,
+            has_fallback_replica: false,
             has_outcome: false,
         };
         self.advance_publish(request_id, publish, now);
     }
 
-    /// Sends invitations to the holders that deliver them. Their receipts are ignored, and the
-    /// holders of the group offer them what they miss. The group's stand-ins get them too, because one
-    /// that later reaches no home obtains only the control events, from members.
-    fn copy_to_inbox_holders(&mut self, request: &DevicePublish, now: Time) {
+    /// Sends invitations to the replicas that deliver them. Their receipts are ignored, and the
+    /// replicas of the group offer them what they miss. The group's fallback replicas get them too,
+    /// because one that later reaches no primary replica obtains only the control events, from
+    /// members.
+    fn copy_to_inbox_replicas(&mut self, request: &DevicePublish, now: Time) {
         let DevicePublish { topic, partition, class, is_repair, .. } = *request;
         let route = &self.routes[usize::from(partition)];
         let inbox_route = self.get_route(&topic);
-        let stand_ins = request.is_invitation.then(|| self.iter_stand_ins(partition));
-        let stand_ins = stand_ins.into_iter().flatten().filter(|&peer| !inbox_route.contains(peer));
-        let peers = inbox_route.iter_peers().chain(stand_ins);
+        let fallback_replicas =
+            request.is_invitation.then(|| self.iter_fallback_replicas(partition));
+        let fallback_replicas =
+            fallback_replicas.into_iter().flatten().filter(|&peer| !inbox_route.contains(peer));
+        let peers = inbox_route.iter_peers().chain(fallback_replicas);
         let peers: Vec<Peer> =
             peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
         if !peers.is_empty() {
@@ -131,7 +135,7 @@ impl Router {
                 topic: get_archive_topic(partition),
                 class,
                 envelopes,
-                has_stand_in: false,
+                has_fallback_replica: false,
                 is_repair,
             };
             self.send_to_all(peers, frame);
@@ -141,11 +145,11 @@ impl Router {
     /// Returns true if saving `request` needs a link that is behind. The publish would time out
     /// there and be repeated, until the link carries nothing but expired copies.
     fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
-        let holders = self.routes[usize::from(request.partition)].holders();
+        let replicas = self.routes[usize::from(request.partition)].replicas();
         let is_behind =
             if request.class >= Class::Message { Self::is_link_behind } else { Self::is_link_full };
-        let behind_count = holders.iter().filter(|it| is_behind(self, it.peer, now)).count();
-        behind_count > holders.len().saturating_sub(SAVED_RECEIPT_COUNT)
+        let behind_count = replicas.iter().filter(|it| is_behind(self, it.peer, now)).count();
+        behind_count > replicas.len().saturating_sub(SAVED_RECEIPT_COUNT)
     }
 
     pub(super) fn handle_publish_result(
@@ -189,7 +193,7 @@ impl Router {
         }
     }
 
-    /// Asks further holders or refuses, and keeps `publish` for as long as receipts may follow.
+    /// Asks further replicas or refuses, and keeps `publish` for as long as receipts may follow.
     fn advance_publish(
         &mut self,
         request_id: PeerRequestId,
@@ -228,35 +232,43 @@ impl Router {
         now: Time,
     ) {
         let DevicePublish { topic, partition, class, is_repair, .. } = publish.request;
-        let holders = self.routes[usize::from(partition)].holders();
-        // A full holder lacks what stand-ins have saved for it, so members keep repairing it. Those
-        // events must not be copied to each next stand-in.
-        let is_deferred = publish.request.is_repair && holders.iter().any(|holder| holder.is_full);
-        let holders =
-            holders.iter().filter(|it| !is_deferred || it.role != Role::StandIn || it.is_full);
-        let holders = holders.map(|holder| holder.peer);
-        let mut peers: Vec<Peer> = holders.filter(|peer| !publish.has_tried(*peer)).collect();
-        // Stand-ins replace a full holder, but must not spread an overload.
+        let replicas = self.routes[usize::from(partition)].replicas();
+        // A full replica lacks what fallback replicas have saved for it, so members keep repairing
+        // it. Those events must not be copied to each next fallback replica.
+        let is_deferred =
+            publish.request.is_repair && replicas.iter().any(|replica| replica.is_full);
+        let replicas = replicas
+            .iter()
+            .filter(|it| !is_deferred || it.role != Role::FallbackReplica || it.is_full);
+        let replicas = replicas.map(|replica| replica.peer);
+        let mut peers: Vec<Peer> = replicas.filter(|peer| !publish.has_tried(*peer)).collect();
+        // Fallback replicas replace a full replica, but must not spread an overload.
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
             Some(result) => !matches!(result, Err(Refusal::Full { .. })),
-            None => self.is_responsive(attempt.peer) && now < attempt.started_at + STAND_IN_TIMEOUT,
+            None => {
+                self.is_responsive(attempt.peer)
+                    && now < attempt.started_at + FALLBACK_REPLICA_TIMEOUT
+            }
         };
         let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();
-        let awaits_holder = is_deferred
+        let awaits_replica = is_deferred
             && (peers.iter().any(|peer| self.is_responsive(*peer))
                 || publish.attempts.iter().filter(is_responsive).any(|it| it.result.is_none()));
-        if responsive_count < SAVED_RECEIPT_COUNT && !awaits_holder {
+        if responsive_count < SAVED_RECEIPT_COUNT && !awaits_replica {
             let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
-            let stand_ins = self.iter_stand_ins(partition).filter(is_new);
-            let stand_ins: Vec<Peer> =
-                stand_ins.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
-            peers.extend(stand_ins);
+            let fallback_replicas = self.iter_fallback_replicas(partition).filter(is_new);
+            let fallback_replicas: Vec<Peer> =
+                fallback_replicas.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
+            peers.extend(fallback_replicas);
         }
-        let homes = self.topology.get_homes(partition);
-        let has_stand_in = publish.has_stand_in || peers.iter().any(|it| !homes.contains(&it.id));
-        if std::mem::replace(&mut publish.has_stand_in, has_stand_in) != has_stand_in {
-            // A home that has signed already must now report to the others too.
+        let primaries = self.topology.get_primaries(partition);
+        let has_fallback_replica =
+            publish.has_fallback_replica || peers.iter().any(|it| !primaries.contains(&it.id));
+        if std::mem::replace(&mut publish.has_fallback_replica, has_fallback_replica)
+            != has_fallback_replica
+        {
+            // A primary replica that has signed already must now report to the others too.
             peers.extend(publish.attempts.iter().filter(|it| it.has_receipt()).map(|it| it.peer));
         }
         if !peers.is_empty() {
@@ -280,12 +292,19 @@ impl Router {
                 if publish.request.is_invitation { get_archive_topic(partition) } else { topic };
             self.send_to_all(
                 peers,
-                PeerFrame::Publish { request_id, topic, class, envelopes, has_stand_in, is_repair },
+                PeerFrame::Publish {
+                    request_id,
+                    topic,
+                    class,
+                    envelopes,
+                    has_fallback_replica,
+                    is_repair,
+                },
             );
         }
     }
 
-    /// Returns true if the holders that may still answer cannot make the publish saved.
+    /// Returns true if the replicas that may still answer cannot make the publish saved.
     fn cannot_be_saved(&self, publish: &PendingPublish, now: Time) -> bool {
         let is_waiting =
             |attempt: &&Attempt| attempt.result.is_none() && self.is_responsive(attempt.peer);
@@ -295,12 +314,12 @@ impl Router {
         if refusal_count == 0 {
             return waiting_count == 0 && !self.is_starting;
         }
-        let may_wait = now < publish.started_at + STAND_IN_TIMEOUT;
+        let may_wait = now < publish.started_at + FALLBACK_REPLICA_TIMEOUT;
         if may_wait && matches!(publish.select_refusal(), Some(Refusal::Full { .. })) {
             return waiting_count == 0;
         }
-        // A holder that lacks a dependency fetches it from one that has not refused. A single
-        // silent holder must not delay the refusal, which the device can act on.
+        // A replica that lacks a dependency fetches it from one that has not refused. A single
+        // silent replica must not delay the refusal, which the device can act on.
         let can_fetch = (receipt_count > 0 || refusal_count <= waiting_count) && may_wait;
         let is_fetching =
             |refusal: &&Refusal| can_fetch && matches!(refusal, Refusal::MissingDependencies(_));

@@ -1,18 +1,18 @@
-//! Forwards a device's query to one holder, and to another if that fails or is slow.
+//! Forwards a device's query to one replica, and to another if that fails or is slow.
 
 use std::time::Duration;
 
-use hoska_wire::frame::{Holder, Refusal, RelayFrame};
+use hoska_wire::frame::{Refusal, RelayFrame, Replica};
 use hoska_wire::query::Query;
 
 use super::Router;
-use super::routes::RouteHolder;
+use super::routes::RouteReplica;
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer, ShardInput};
-use crate::protocol::{HolderAnswer, PeerFrame, PeerRequestId};
+use crate::protocol::{PeerFrame, PeerRequestId, ReplicaAnswer};
 use crate::refusal::UNAVAILABLE;
 
-/// After this long, another holder is asked as well. A silent link is bypassed sooner.
+/// After this long, another replica is asked as well. A silent link is bypassed sooner.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -20,9 +20,9 @@ pub(super) struct PendingQuery {
     request: DeviceQuery,
     started_at: Time,
     forwarded_at: Time,
-    tried_holders: Vec<Peer>,
+    tried_replicas: Vec<Peer>,
     /// Those of them that may still answer.
-    pending_holders: Vec<Peer>,
+    pending_replicas: Vec<Peer>,
     last_refusal: Option<Refusal>,
 }
 
@@ -33,8 +33,8 @@ impl Router {
             request,
             started_at: now,
             forwarded_at: now,
-            tried_holders: Vec::new(),
-            pending_holders: Vec::new(),
+            tried_replicas: Vec::new(),
+            pending_replicas: Vec::new(),
             last_refusal: None,
         };
         self.advance_query(request_id, query, now);
@@ -44,21 +44,22 @@ impl Router {
         &mut self,
         peer: Peer,
         request_id: PeerRequestId,
-        result: Result<HolderAnswer, Refusal>,
+        result: Result<ReplicaAnswer, Refusal>,
         now: Time,
     ) {
         let Some(mut query) = self.queries.remove(&request_id) else { return };
         match result {
-            _ if !query.pending_holders.contains(&peer) => {}
+            _ if !query.pending_replicas.contains(&peer) => {}
             Ok(mut answer) => {
-                self.ledgers.record_answer(query.request.topic, peer);
+                self.trackers.record_answer(query.request.topic, peer);
                 self.root_cache.record_response(&query.request, peer, Some(&answer.answer), now);
-                answer.is_complete &= !self.get_route(&query.request.topic).depends_on_one_home();
+                answer.is_complete &=
+                    !self.get_route(&query.request.topic).depends_on_one_primary();
                 return self.respond_to_query(&query.request, Ok((peer, answer)));
             }
             Err(refusal) => {
                 self.root_cache.record_response(&query.request, peer, None, now);
-                query.pending_holders.retain(|holder| *holder != peer);
+                query.pending_replicas.retain(|replica| *replica != peer);
                 query.last_refusal = Some(refusal);
             }
         }
@@ -73,20 +74,20 @@ impl Router {
     }
 
     fn advance_query(&mut self, request_id: PeerRequestId, mut query: PendingQuery, now: Time) {
-        query.pending_holders.retain(|peer| self.is_responsive(*peer));
+        query.pending_replicas.retain(|peer| self.is_responsive(*peer));
         let is_expired = now >= query.started_at + QUERY_TIMEOUT;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
-        let is_slow = query.pending_holders.iter().all(|peer| self.is_suspect(*peer, now))
+        let is_slow = query.pending_replicas.iter().all(|peer| self.is_suspect(*peer, now))
             || now >= query.forwarded_at + RETRY_TIMEOUT;
-        let needs_holder = query.pending_holders.is_empty() || (is_slow && !is_page);
+        let needs_replica = query.pending_replicas.is_empty() || (is_slow && !is_page);
         if !is_expired
-            && needs_holder
-            && let Some(peer) = self.choose_holder(&query, now)
+            && needs_replica
+            && let Some(peer) = self.choose_replica(&query, now)
         {
             if let Some(answer) = self.root_cache.find_answer(&query.request, now) {
-                // The next page comes from the holder, and tells whether that is complete.
-                let answer = HolderAnswer { is_complete: true, horizon: 0, answer };
+                // The next page comes from the replica, and tells whether that is complete.
+                let answer = ReplicaAnswer { is_complete: true, retention_watermark: 0, answer };
                 return self.respond_to_query(&query.request, Ok((peer, answer)));
             }
             if self.root_cache.is_loading(&query.request, peer, query.started_at) {
@@ -96,7 +97,7 @@ impl Router {
             }
             self.forward_query(request_id, &mut query, peer, now);
         }
-        if is_expired || (query.pending_holders.is_empty() && !self.is_starting) {
+        if is_expired || (query.pending_replicas.is_empty() && !self.is_starting) {
             self.respond_to_query(&query.request, Err(query.last_refusal.unwrap_or(UNAVAILABLE)));
         } else {
             self.queries.insert(request_id, query);
@@ -107,62 +108,62 @@ impl Router {
         &mut self,
         request_id: PeerRequestId,
         query: &mut PendingQuery,
-        holder: Peer,
+        replica: Peer,
         now: Time,
     ) {
         let DeviceQuery { topic, wrap_hint, requester, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
-            self.complete_comparison(&query.request, holder);
+            self.complete_comparison(&query.request, replica);
         }
-        self.root_cache.record_query(&query.request, holder, now);
-        query.tried_holders.push(holder);
-        query.pending_holders.push(holder);
+        self.root_cache.record_query(&query.request, replica, now);
+        query.tried_replicas.push(replica);
+        query.pending_replicas.push(replica);
         query.forwarded_at = now;
         let query = query.request.query.clone();
         self.send_frame(
-            holder,
+            replica,
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester },
         );
     }
 
-    fn choose_holder(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
-        let DeviceQuery { client, topic, holder, .. } = query.request;
-        let excluded = match holder {
-            Holder::Any => None,
-            Holder::Except(id) => Some(id),
-            Holder::Exactly(id) => {
+    fn choose_replica(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
+        let DeviceQuery { client, topic, replica, .. } = query.request;
+        let excluded = match replica {
+            Replica::Any => None,
+            Replica::Except(id) => Some(id),
+            Replica::Exactly(id) => {
                 let (peer, _) = self.find_peer(&id)?;
-                return (query.tried_holders.is_empty() && self.is_responsive(peer))
+                return (query.tried_replicas.is_empty() && self.is_responsive(peer))
                     .then_some(peer);
             }
         };
-        let holders = self.get_route(&topic).holders();
-        let is_candidate = |(_, holder): &(usize, &RouteHolder)| {
-            Some(holder.peer.id) != excluded
-                && self.is_responsive(holder.peer)
-                && !query.tried_holders.contains(&holder.peer)
+        let replicas = self.get_route(&topic).replicas();
+        let is_candidate = |(_, replica): &(usize, &RouteReplica)| {
+            Some(replica.peer.id) != excluded
+                && self.is_responsive(replica.peer)
+                && !query.tried_replicas.contains(&replica.peer)
         };
-        // Reading locally saves a hop. Otherwise connections are spread over the homes.
-        let to_preference = |(index, holder): &(usize, &RouteHolder)| {
-            let rotation = (index + client.connection.index as usize) % holders.len();
-            let is_remote = holder.peer.link.is_some();
-            let is_suspect = self.is_suspect(holder.peer, now);
-            (is_suspect, holder.role, !holder.lacks_link, is_remote, rotation)
+        // Reading locally saves a hop. Otherwise connections are spread over the primary replicas.
+        let to_preference = |(index, replica): &(usize, &RouteReplica)| {
+            let rotation = (index + client.connection.index as usize) % replicas.len();
+            let is_remote = replica.peer.link.is_some();
+            let is_suspect = self.is_suspect(replica.peer, now);
+            (is_suspect, replica.role, !replica.lacks_link, is_remote, rotation)
         };
-        let best = holders.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
-        best.map(|(_, holder)| holder.peer)
+        let best = replicas.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
+        best.map(|(_, replica)| replica.peer)
     }
 
     fn respond_to_query(
         &mut self,
         request: &DeviceQuery,
-        result: Result<(Peer, HolderAnswer), Refusal>,
+        result: Result<(Peer, ReplicaAnswer), Refusal>,
     ) {
         let request_id = request.request_id;
         let frame = match result {
-            Ok((peer, HolderAnswer { is_complete, horizon, answer })) => {
-                let holder = Some(peer.id).filter(|id| request.holder != Holder::Exactly(*id));
-                RelayFrame::Answer { request_id, holder, is_complete, horizon, answer }
+            Ok((peer, ReplicaAnswer { is_complete, retention_watermark, answer })) => {
+                let replica = Some(peer.id).filter(|id| request.replica != Replica::Exactly(*id));
+                RelayFrame::Answer { request_id, replica, is_complete, retention_watermark, answer }
             }
             Err(refusal) => RelayFrame::Refused { request_id, refusal },
         };

@@ -1,4 +1,4 @@
-//! Tells peers, devices, the holder and the operator what follows from the state of the links.
+//! Tells peers, devices, the replica and the operator what follows from the state of the links.
 
 use std::time::Duration;
 
@@ -9,11 +9,12 @@ use super::Router;
 use super::outages::Outages;
 use super::routes::{Role, Route};
 use crate::endpoint::Time;
-use crate::message::{HolderInput, ShardInput};
-use crate::protocol::{HolderState, PeerFrame};
-use crate::topology::{ActiveStandIns, iter_partitions};
+use crate::message::{ReplicaInput, ShardInput};
+use crate::protocol::{PeerFrame, ReplicaState};
+use crate::topology::{ActiveFallbackReplicas, iter_partitions};
 
-/// Edges notice a failed home within this time of each other, so none takes it for a broken link.
+/// Edges notice a failed primary replica within this time of each other, so none takes it for a
+/// broken link.
 const DEGRADATION_DELAY: Duration = Duration::from_millis(500);
 
 /// The last reports. Only changes are sent.
@@ -22,14 +23,14 @@ pub(super) struct Reports {
     outages: Outages,
     /// To devices.
     unreachable_relays: Vec<RelayId>,
-    /// When [`HolderState::degraded`] next follows `unreachable_relays`.
+    /// When [`ReplicaState::degraded`] next follows `unreachable_relays`.
     degradation_time: Option<Time>,
-    /// To the holder.
-    active_stand_ins: ActiveStandIns,
+    /// To the replica.
+    active_fallback_replicas: ActiveFallbackReplicas,
 }
 
 impl Router {
-    pub(super) fn set_state(&mut self, state: HolderState) {
+    pub(super) fn set_state(&mut self, state: ReplicaState) {
         let previous = std::mem::replace(&mut self.state, state);
         self.are_routes_stale |= previous != state;
         if previous.can_store() != state.can_store() {
@@ -66,44 +67,51 @@ impl Router {
     pub(super) fn update_degradation(&mut self, now: Time) {
         if self.reports.degradation_time.take_if(|time| *time <= now).is_some() {
             let is_degraded = |partition: &Partition| {
-                let homes = self.topology.get_homes(*partition);
-                homes.contains(&self.context.id)
-                    && homes.iter().any(|id| self.reports.unreachable_relays.contains(id))
+                let primaries = self.topology.get_primaries(*partition);
+                primaries.contains(&self.context.id)
+                    && primaries.iter().any(|id| self.reports.unreachable_relays.contains(id))
             };
             let degraded = iter_partitions().filter(is_degraded).collect();
-            self.set_state(HolderState { degraded, ..self.state });
+            self.set_state(ReplicaState { degraded, ..self.state });
         }
     }
 
-    pub(super) fn report_active_stand_ins(&mut self) {
-        let mut active_stand_ins = ActiveStandIns::new();
+    pub(super) fn report_active_fallback_replicas(&mut self) {
+        let mut active_fallback_replicas = ActiveFallbackReplicas::new();
         for (partition, route) in iter_partitions().zip(&self.routes) {
-            // Full homes cannot take what stand-ins outside the route have saved, and devices do not ask those.
-            let (id, reaches_home) = (self.context.id, route.reaches_home());
-            let is_asked = self.topology.is_home(&id, partition)
+            // Full primary replicas cannot take what fallback replicas outside the route have
+            // saved, and devices do not ask those.
+            let (id, reaches_primary) = (self.context.id, route.reaches_primary());
+            let is_asked = self.topology.is_primary(&id, partition)
                 || route.iter_peers().any(|peer| peer.id == id);
-            // The copies of a full stand-in would fill the next one, and so on.
-            let is_full_stand_in = self.state.is_full && is_asked;
-            if is_full_stand_in || (reaches_home && (route.has_writable_home() || is_asked)) {
+            // The copies of a full fallback replica would fill the next one, and so on.
+            let is_full_fallback_replica = self.state.is_full && is_asked;
+            if is_full_fallback_replica
+                || (reaches_primary && (route.has_writable_primary() || is_asked))
+            {
                 continue;
             }
-            for holder in route.holders().iter().filter(|holder| holder.role == Role::StandIn) {
-                if !holder.is_full {
-                    active_stand_ins.entry(holder.peer.id).or_default().insert(partition);
+            for replica in
+                route.replicas().iter().filter(|replica| replica.role == Role::FallbackReplica)
+            {
+                if !replica.is_full {
+                    active_fallback_replicas.entry(replica.peer.id).or_default().insert(partition);
                 }
             }
         }
-        if active_stand_ins != self.reports.active_stand_ins {
-            self.send_to_holder(HolderInput::ActiveStandIns(active_stand_ins.clone()));
-            self.reports.active_stand_ins = active_stand_ins;
+        if active_fallback_replicas != self.reports.active_fallback_replicas {
+            self.send_to_replica(ReplicaInput::ActiveFallbackReplicas(
+                active_fallback_replicas.clone(),
+            ));
+            self.reports.active_fallback_replicas = active_fallback_replicas;
         }
     }
 
     pub(super) fn report_readiness(&self) {
         let (id, metrics) = (&self.context.id, &self.context.metrics);
-        let min_holder_count = SAVED_RECEIPT_COUNT.min(self.topology.get_homes(0).len());
+        let min_replica_count = SAVED_RECEIPT_COUNT.min(self.topology.get_primaries(0).len());
         let can_save = |route: &Route| {
-            route.reaches_home() && route.count_writable_holders() >= min_holder_count
+            route.reaches_primary() && route.count_writable_replicas() >= min_replica_count
         };
         let is_ready = self.state.is_available
             && self.context.is_directory_confirmed()

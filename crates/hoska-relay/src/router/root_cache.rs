@@ -23,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct RootCache {
     entries: BTreeMap<Topic, Entry>,
     length: usize,
-    /// When the newest unanswered first read was sent to each remote holder.
+    /// When the newest unanswered first read was sent to each remote replica.
     read_times: BTreeMap<(Topic, Peer), Time>,
 }
 
@@ -33,7 +33,7 @@ struct Entry {
 }
 
 /// Returns the `max_bytes` of a read that starts with the create event. That is the first event at
-/// every holder, because all others of its group depend on it.
+/// every replica, because all others of its group depend on it.
 fn parse_first_read(query: &Query) -> Option<usize> {
     match *query {
         Query::Read {
@@ -59,16 +59,19 @@ impl RootCache {
     }
 
     /// Returns whether a read from before `start_time` may still bring what `request` asks for. Only
-    /// one at the same `holder` counts, so that a slow holder delays no query for another.
-    pub fn is_loading(&self, request: &DeviceQuery, holder: Peer, start_time: Time) -> bool {
+    /// one at the same `replica` counts, so that a slow replica delays no query for another.
+    pub fn is_loading(&self, request: &DeviceQuery, replica: Peer, start_time: Time) -> bool {
         parse_first_read(&request.query).is_some()
             && !self.entries.contains_key(&request.topic)
-            && self.read_times.get(&(request.topic, holder)).is_some_and(|time| *time <= start_time)
+            && self
+                .read_times
+                .get(&(request.topic, replica))
+                .is_some_and(|time| *time <= start_time)
     }
 
-    pub fn record_query(&mut self, request: &DeviceQuery, holder: Peer, now: Time) {
-        if holder.link.is_some() && parse_first_read(&request.query).is_some() {
-            self.read_times.insert((request.topic, holder), now);
+    pub fn record_query(&mut self, request: &DeviceQuery, replica: Peer, now: Time) {
+        if replica.link.is_some() && parse_first_read(&request.query).is_some() {
+            self.read_times.insert((request.topic, replica), now);
         }
     }
 
@@ -76,14 +79,14 @@ impl RootCache {
     pub fn record_response(
         &mut self,
         request: &DeviceQuery,
-        holder: Peer,
+        replica: Peer,
         answer: Option<&Answer>,
         now: Time,
     ) {
-        if holder.link.is_none() || parse_first_read(&request.query).is_none() {
+        if replica.link.is_none() || parse_first_read(&request.query).is_none() {
             return;
         }
-        self.read_times.remove(&(request.topic, holder));
+        self.read_times.remove(&(request.topic, replica));
         if self.length < MAX_LENGTH
             && !self.entries.contains_key(&request.topic)
             && let Some(Answer::Read { envelopes, .. }) = answer

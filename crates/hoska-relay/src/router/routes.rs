@@ -1,27 +1,29 @@
-//! Chooses the holders of each partition.
+//! Chooses the replicas of each partition.
 
-use hoska_wire::placement::{HOME_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::placement::{PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Router;
 use super::subscriptions::SubscriptionChanges;
 use crate::endpoint::Time;
 use crate::message::Peer;
-use crate::protocol::HolderState;
+use crate::protocol::ReplicaState;
 use crate::topology::iter_partitions;
 
 #[derive(Debug, Default)]
 pub(super) struct Route {
-    /// The available homes, even silent or full ones, and as many stand-ins as it takes to save an event.
-    /// The full stand-ins before those remain, because they may have saved events earlier.
-    holders: Vec<RouteHolder>,
+    /// The available primary replicas, even silent or full ones, and as many fallback replicas as
+    /// it takes to save an event. The full fallback replicas before those remain, because they may
+    /// have saved events earlier.
+    replicas: Vec<RouteReplica>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RouteHolder {
+pub(super) struct RouteReplica {
     pub peer: Peer,
     pub role: Role,
-    /// Whether it is one of two homes that this edge hears and that do not hear each other.
+    /// Whether it is one of two primary replicas that this edge hears and that do not hear each
+    /// other.
     pub lacks_link: bool,
     is_responsive: bool,
     pub is_full: bool,
@@ -30,45 +32,48 @@ pub(super) struct RouteHolder {
 /// In the order in which queries prefer them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Role {
-    CompleteHome,
-    IncompleteHome,
-    StandIn,
+    CompletePrimary,
+    IncompletePrimary,
+    FallbackReplica,
 }
 
 impl Route {
-    pub fn holders(&self) -> &[RouteHolder] {
-        &self.holders
+    pub fn replicas(&self) -> &[RouteReplica] {
+        &self.replicas
     }
 
     pub fn iter_peers(&self) -> impl Iterator<Item = Peer> {
-        self.holders.iter().map(|holder| holder.peer)
+        self.replicas.iter().map(|replica| replica.peer)
     }
 
-    fn count_responsive_holders(&self) -> usize {
-        self.holders.iter().filter(|holder| holder.is_responsive).count()
+    fn count_responsive_replicas(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_responsive).count()
     }
 
-    pub fn count_writable_holders(&self) -> usize {
-        self.holders.iter().filter(|holder| holder.is_responsive && !holder.is_full).count()
+    pub fn count_writable_replicas(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_responsive && !replica.is_full).count()
     }
 
-    pub fn has_writable_home(&self) -> bool {
-        let mut homes = self.holders.iter().filter(|holder| holder.role != Role::StandIn);
-        homes.any(|home| home.is_responsive && !home.is_full)
+    pub fn has_writable_primary(&self) -> bool {
+        let mut primaries =
+            self.replicas.iter().filter(|replica| replica.role != Role::FallbackReplica);
+        primaries.any(|primary| primary.is_responsive && !primary.is_full)
     }
 
-    pub fn reaches_home(&self) -> bool {
-        self.holders.iter().any(|holder| holder.role != Role::StandIn && holder.is_responsive)
+    pub fn reaches_primary(&self) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.role != Role::FallbackReplica && replica.is_responsive)
     }
 
-    /// Returns true if the other holders depend on one home for each other's events. That one may
-    /// be dishonest, so no answer counts as complete.
-    pub fn depends_on_one_home(&self) -> bool {
-        self.is_split() || self.holders.iter().any(|holder| holder.role == Role::StandIn)
+    /// Returns true if the other replicas depend on one primary replica for each other's events.
+    /// That one may be dishonest, so no answer counts as complete.
+    pub fn depends_on_one_primary(&self) -> bool {
+        self.is_split() || self.replicas.iter().any(|replica| replica.role == Role::FallbackReplica)
     }
 
     fn is_split(&self) -> bool {
-        self.holders.iter().any(|holder| holder.lacks_link)
+        self.replicas.iter().any(|replica| replica.lacks_link)
     }
 
     pub fn contains(&self, peer: Peer) -> bool {
@@ -81,18 +86,23 @@ impl Router {
         &self.routes[usize::from(get_partition(topic))]
     }
 
-    /// Iterates over the stand-ins of `partition` that can store events, in the order that every edge uses.
-    pub(super) fn iter_stand_ins(&self, partition: Partition) -> impl Iterator<Item = Peer> {
-        let stand_ins = self.iter_available_stand_ins(partition);
-        stand_ins.filter(|(_, state)| !state.is_full).map(|(peer, _)| peer)
-    }
-
-    fn iter_available_stand_ins(
+    /// Iterates over the fallback replicas of `partition` that can store events, in the order that
+    /// every edge uses.
+    pub(super) fn iter_fallback_replicas(
         &self,
         partition: Partition,
-    ) -> impl Iterator<Item = (Peer, &HolderState)> {
-        let stand_ins = if self.is_starting { &[] } else { self.topology.get_stand_ins(partition) };
-        let peers = stand_ins.iter().filter_map(|id| self.find_peer(id));
+    ) -> impl Iterator<Item = Peer> {
+        let fallback_replicas = self.iter_available_fallback_replicas(partition);
+        fallback_replicas.filter(|(_, state)| !state.is_full).map(|(peer, _)| peer)
+    }
+
+    fn iter_available_fallback_replicas(
+        &self,
+        partition: Partition,
+    ) -> impl Iterator<Item = (Peer, &ReplicaState)> {
+        let fallback_replicas =
+            if self.is_starting { &[] } else { self.topology.get_fallback_replicas(partition) };
+        let peers = fallback_replicas.iter().filter_map(|id| self.find_peer(id));
         peers.filter(|(peer, state)| state.is_available && self.is_responsive(*peer))
     }
 
@@ -101,37 +111,39 @@ impl Router {
     }
 
     fn build_route(&self, partition: Partition) -> Route {
-        let build_holder = |peer, role| RouteHolder {
+        let build_replica = |peer, role| RouteReplica {
             peer,
             role,
             lacks_link: false,
             is_responsive: self.is_responsive(peer),
             is_full: false,
         };
-        let homes = self.topology.get_homes(partition).iter().filter_map(|id| self.find_peer(id));
-        let homes = homes.filter(|(_, state)| state.is_available).map(|(peer, state)| {
+        let primaries =
+            self.topology.get_primaries(partition).iter().filter_map(|id| self.find_peer(id));
+        let primaries = primaries.filter(|(_, state)| state.is_available).map(|(peer, state)| {
             let is_complete = state.complete.contains(partition);
-            let role = if is_complete { Role::CompleteHome } else { Role::IncompleteHome };
-            RouteHolder {
+            let role = if is_complete { Role::CompletePrimary } else { Role::IncompletePrimary };
+            RouteReplica {
                 lacks_link: state.degraded.contains(partition),
                 is_full: state.is_full,
-                ..build_holder(peer, role)
+                ..build_replica(peer, role)
             }
         });
-        let mut route = Route { holders: homes.collect() };
-        let responsive_count = route.count_responsive_holders();
-        let degraded_count = route.holders.iter().filter(|home| home.lacks_link).count();
-        // A failed link has two ends. Anything else is the failure of a home.
-        if responsive_count < HOME_COUNT || degraded_count < 2 {
-            route.holders.iter_mut().for_each(|home| home.lacks_link = false);
+        let mut route = Route { replicas: primaries.collect() };
+        let responsive_count = route.count_responsive_replicas();
+        let degraded_count = route.replicas.iter().filter(|primary| primary.lacks_link).count();
+        // A failed link has two ends. Anything else is the failure of a primary replica.
+        if responsive_count < PRIMARY_COUNT || degraded_count < 2 {
+            route.replicas.iter_mut().for_each(|primary| primary.lacks_link = false);
         }
-        let mut stand_ins = self.iter_available_stand_ins(partition);
-        while route.count_writable_holders() < SAVED_RECEIPT_COUNT
-            && let Some((peer, state)) = stand_ins.next()
+        let mut fallback_replicas = self.iter_available_fallback_replicas(partition);
+        while route.count_writable_replicas() < SAVED_RECEIPT_COUNT
+            && let Some((peer, state)) = fallback_replicas.next()
         {
-            route
-                .holders
-                .push(RouteHolder { is_full: state.is_full, ..build_holder(peer, Role::StandIn) });
+            route.replicas.push(RouteReplica {
+                is_full: state.is_full,
+                ..build_replica(peer, Role::FallbackReplica)
+            });
         }
         route
     }
@@ -141,13 +153,13 @@ impl Router {
         for partition in iter_partitions() {
             let route = self.build_route(partition);
             let previous = &self.routes[usize::from(partition)];
-            if route.holders == previous.holders {
+            if route.replicas == previous.replicas {
                 continue;
             }
             let topics: Vec<Topic> = self.deliveries.iter_partition(partition).collect();
             subscription_changes.move_topics(&topics, previous, &route);
             for &topic in &topics {
-                self.ledgers.edit(topic, |ledger| ledger.set_holders(route.iter_peers(), now));
+                self.trackers.edit(topic, |tracker| tracker.set_replicas(route.iter_peers(), now));
             }
             self.routes[usize::from(partition)] = route;
         }
@@ -156,6 +168,6 @@ impl Router {
         self.advance_publishes(now);
         self.advance_queries(now);
         self.advertise_state();
-        self.report_active_stand_ins();
+        self.report_active_fallback_replicas();
     }
 }

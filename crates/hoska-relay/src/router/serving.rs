@@ -1,4 +1,4 @@
-//! The holder's side of the links: bounds the work that peers request, and pushes new events.
+//! The replica's side of the links: bounds the work that peers request, and pushes new events.
 //!
 //! The subscriptions are here and not with the store. A query is handed to a reader after the
 //! subscription that precedes it, so an event is either committed before the read or pushed.
@@ -12,11 +12,11 @@ use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
 use hoska_wire::{Class, Digest, Envelope, Topic, WrapHint};
 
 use super::Router;
-use super::admission::{Admission, HOLDER_CAPACITY};
+use super::admission::{Admission, REPLICA_CAPACITY};
 use super::pull_queue::PullQueue;
 use crate::cost::{get_publish_cost, get_query_cost};
 use crate::endpoint::Time;
-use crate::message::{HolderInput, Message, Peer, PeerRequest, ReadJob};
+use crate::message::{Message, Peer, PeerRequest, ReadJob, ReplicaInput};
 use crate::protocol::{PeerFrame, ReplicationFrame};
 use crate::refusal::OVERLOADED;
 use crate::shares::{Requester, Shares};
@@ -27,8 +27,8 @@ const MAX_READ_COST: usize = 64 << 20;
 #[derive(Debug, Default)]
 pub(super) struct Serving {
     topics: HashMap<Topic, ServedTopic>,
-    admission: Admission<HOLDER_CAPACITY>,
-    /// See [`Router::awaits_home_links`]. They count toward `admission`.
+    admission: Admission<REPLICA_CAPACITY>,
+    /// See [`Router::awaits_primary_links`]. They count toward `admission`.
     deferred_publishes: Vec<AdmittedPublish>,
     pub reads: Shares<MAX_READ_COST>,
     pub pulls: BTreeMap<Peer, PullQueue>,
@@ -38,14 +38,14 @@ pub(super) struct Serving {
 struct AdmittedPublish {
     request: PeerRequest,
     envelopes: Vec<Bytes>,
-    has_stand_in: bool,
+    has_fallback_replica: bool,
     is_repair: bool,
 }
 
 #[derive(Debug, Default)]
 struct ServedTopic {
     edges: Vec<Peer>,
-    /// `None` until the holder has read it.
+    /// `None` until the replica has read it.
     digest: Option<Digest>,
     /// What commits have changed, apart from their pushes, since the edges were last told.
     unreported: Digest,
@@ -97,7 +97,7 @@ impl Router {
             }
         }
         if !new_topics.is_empty() {
-            self.send_to_holder(HolderInput::ReadDigests(new_topics));
+            self.send_to_replica(ReplicaInput::ReadDigests(new_topics));
         }
     }
 
@@ -140,15 +140,16 @@ impl Router {
         request @ PeerRequest { peer, request_id, topic }: PeerRequest,
         class: Class,
         envelopes: &EnvelopeBatch,
-        has_stand_in: bool,
+        has_fallback_replica: bool,
         is_repair: bool,
         now: Time,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
-                    let publish = AdmittedPublish { request, envelopes, has_stand_in, is_repair };
-                    return self.pass_publish_to_holder(publish, now);
+                    let publish =
+                        AdmittedPublish { request, envelopes, has_fallback_replica, is_repair };
+                    return self.pass_publish_to_replica(publish, now);
                 }
                 OVERLOADED
             }
@@ -157,16 +158,16 @@ impl Router {
         self.send_frame(peer, PeerFrame::Published { request_id, result: Err(refusal) });
     }
 
-    fn pass_publish_to_holder(&mut self, publish: AdmittedPublish, now: Time) {
+    fn pass_publish_to_replica(&mut self, publish: AdmittedPublish, now: Time) {
         let partition = get_partition(&publish.request.topic);
-        if self.awaits_home_links(partition, now) {
+        if self.awaits_primary_links(partition, now) {
             return self.serving.deferred_publishes.push(publish);
         }
-        let AdmittedPublish { request, envelopes, has_stand_in, is_repair } = publish;
-        self.send_to_holder(HolderInput::Publish {
+        let AdmittedPublish { request, envelopes, has_fallback_replica, is_repair } = publish;
+        self.send_to_replica(ReplicaInput::Publish {
             request,
             envelopes,
-            has_stand_in,
+            has_fallback_replica,
             is_repair,
             archive_sources: self.list_archive_sources(partition, now),
         });
@@ -174,7 +175,7 @@ impl Router {
 
     pub(super) fn resume_deferred_publishes(&mut self, now: Time) {
         for publish in std::mem::take(&mut self.serving.deferred_publishes) {
-            self.pass_publish_to_holder(publish, now);
+            self.pass_publish_to_replica(publish, now);
         }
     }
 

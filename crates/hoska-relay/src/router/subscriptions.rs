@@ -1,4 +1,4 @@
-//! Keeps the edge subscribed at every holder of each topic that one of its shards follows.
+//! Keeps the edge subscribed at every replica of each topic that one of its shards follows.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use crate::protocol::PeerFrame;
 
 const MAX_TOPICS_PER_FRAME: usize = 8192;
 
-/// The subscriptions that begin and end at each holder.
+/// The subscriptions that begin and end at each replica.
 #[derive(Default)]
 pub(super) struct SubscriptionChanges {
     added: BTreeMap<Peer, Vec<Topic>>,
@@ -21,7 +21,7 @@ pub(super) struct SubscriptionChanges {
 }
 
 impl SubscriptionChanges {
-    /// Moves `topics` from the holders of `old_route` to those of `new_route`.
+    /// Moves `topics` from the replicas of `old_route` to those of `new_route`.
     pub fn move_topics(&mut self, topics: &[Topic], old_route: &Route, new_route: &Route) {
         for peer in new_route.iter_peers().filter(|peer| !old_route.contains(*peer)) {
             self.added.entry(peer).or_default().extend(topics);
@@ -39,8 +39,8 @@ impl Router {
             if self.deliveries.add_shard(topic, shard) {
                 let route = &self.routes[usize::from(get_partition(&topic))];
                 changes.move_topics(&[topic], &Route::default(), route);
-                self.ledgers.add_topic(topic);
-                self.ledgers.edit(topic, |ledger| ledger.set_holders(route.iter_peers(), now));
+                self.trackers.add_topic(topic);
+                self.trackers.edit(topic, |tracker| tracker.set_replicas(route.iter_peers(), now));
             }
         }
         self.send_subscription_changes(changes);
@@ -50,7 +50,7 @@ impl Router {
         let mut changes = SubscriptionChanges::default();
         for topic in topics {
             if self.deliveries.remove_shard(topic, shard) {
-                self.ledgers.remove_topic(topic);
+                self.trackers.remove_topic(topic);
                 changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
             }
         }

@@ -12,7 +12,7 @@ use super::mailbox::BlockingMailbox;
 use super::read_queue::ReadQueue;
 use super::uplink::{Uplink, UplinkWindow};
 use crate::endpoint::{Time, Traffic};
-use crate::message::{HolderInput, Message, RouterInput, ShardInput};
+use crate::message::{Message, ReplicaInput, RouterInput, ShardInput};
 use crate::topology::Topology;
 
 /// The receiving end of every component, and the state that their threads share.
@@ -21,7 +21,7 @@ pub(super) struct Mailboxes {
     pub uplink: Uplink,
     pub router: Mailbox<RouterInput>,
     pub shards: Vec<Mailbox<ShardInput>>,
-    pub holder: BlockingMailbox<HolderInput>,
+    pub replica: BlockingMailbox<ReplicaInput>,
     pub readers: ReadQueue,
     pub topology: watch::Sender<Arc<Topology>>,
     pub dials: mpsc::Sender<RelayId>,
@@ -32,14 +32,14 @@ pub(super) struct Dispatcher {
     mailboxes: Arc<Mailboxes>,
     router: Vec<Command<RouterInput>>,
     shards: Vec<Vec<Command<ShardInput>>>,
-    holder: Vec<HolderInput>,
+    replica: Vec<ReplicaInput>,
 }
 
 impl Dispatcher {
     pub fn new(mailboxes: &Arc<Mailboxes>) -> Self {
         let shards = mailboxes.shards.iter().map(|_| Vec::new()).collect();
-        let (router, holder) = Default::default();
-        Self { mailboxes: mailboxes.clone(), router, shards, holder }
+        let (router, replica) = Default::default();
+        Self { mailboxes: mailboxes.clone(), router, shards, replica }
     }
 
     pub fn mailboxes(&self) -> &Mailboxes {
@@ -63,14 +63,14 @@ impl Dispatcher {
             match message {
                 Message::Router(input) => self.router.push(Command::Input(input)),
                 Message::Shard(index, input) => self.shards[index].push(Command::Input(input)),
-                Message::Holder(input) => self.holder.push(input),
+                Message::Replica(input) => self.replica.push(input),
                 Message::Reader(job) => mailboxes.readers.send(job),
                 Message::Topology(topology) => drop(mailboxes.topology.send_replace(topology)),
                 // The router repeats a dial that is dropped here.
                 Message::Dial(id) => drop(mailboxes.dials.try_send(id)),
             }
         }
-        mailboxes.holder.send(self.holder.drain(..));
+        mailboxes.replica.send(self.replica.drain(..));
         mailboxes.router.send_batch(&mut self.router, true);
         for (mailbox, commands) in mailboxes.shards.iter().zip(&mut self.shards) {
             let is_deferrable = |command: &Command<ShardInput>| matches!(command, Command::Input(input) if input.is_deferrable());

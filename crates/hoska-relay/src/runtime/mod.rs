@@ -36,7 +36,7 @@ use crate::context::{Confirmation, Context};
 use crate::endpoint::Time;
 use crate::files::{self, FileError};
 use crate::provision::read_operator_directory;
-use crate::replication::Holder;
+use crate::replication::Replica;
 use crate::storage::{DiskStorage, StorageError};
 use crate::store::Store;
 use crate::topology::Topology;
@@ -110,7 +110,7 @@ pub async fn serve(
     let recovery = tokio::task::spawn_blocking(move || {
         let (context, topology, data_dir) = arguments;
         let store = Store::new(Arc::new(DiskStorage::open(&data_dir)?));
-        Ok::<_, StorageError>((store.clone(), Holder::open(context, topology, store, Time::ZERO)?))
+        Ok::<_, StorageError>((store.clone(), Replica::open(context, topology, store, Time::ZERO)?))
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;

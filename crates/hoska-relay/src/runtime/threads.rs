@@ -17,13 +17,13 @@ use crate::context::Context;
 use crate::edge::Shard;
 use crate::endpoint::Time;
 use crate::reader;
-use crate::replication::Holder;
+use crate::replication::Replica;
 use crate::router::Router;
 use crate::store::Store;
 use crate::topology::Topology;
 
-/// The most inputs between two runs of the holder's timers.
-const HOLDER_BATCH_LENGTH: usize = 4096;
+/// The most inputs between two runs of the replica's timers.
+const REPLICA_BATCH_LENGTH: usize = 4096;
 
 type Outcomes = JoinSet<Result<(), ServeError>>;
 
@@ -39,7 +39,7 @@ impl Threads {
     pub fn start(
         context: &Arc<Context>,
         topology: &Arc<Topology>,
-        (store, holder): (Store, Holder),
+        (store, replica): (Store, Replica),
         dials: mpsc::Sender<RelayId>,
     ) -> Result<Self, ServeError> {
         let router_poll = event_loop::create_poll().map_err(ServeError::Runtime)?;
@@ -51,7 +51,7 @@ impl Threads {
             uplink: Uplink::new(&context.metrics),
             router: router_poll.1.clone(),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
-            holder: BlockingMailbox::new(),
+            replica: BlockingMailbox::new(),
             readers: ReadQueue::default(),
             topology: watch::Sender::new(topology.clone()),
             dials,
@@ -73,7 +73,7 @@ impl Threads {
             event_loop.run().map_err(ServeError::Runtime)
         })?;
         let dispatcher = create_dispatcher();
-        spawn_thread(&mut threads.storage, "relay-holder", || run_holder(holder, dispatcher))?;
+        spawn_thread(&mut threads.storage, "relay-holder", || run_replica(replica, dispatcher))?;
         for _ in 0..READER_COUNT {
             let (store, dispatcher) = (store.clone(), create_dispatcher());
             spawn_thread(&mut threads.storage, "relay-reader", move || {
@@ -110,7 +110,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.mailboxes.shards.iter().for_each(|shard| shard.send(Command::Shutdown));
         self.mailboxes.router.send(Command::Shutdown);
-        self.mailboxes.holder.close();
+        self.mailboxes.replica.close();
         self.mailboxes.readers.close();
     }
 }
@@ -128,24 +128,24 @@ fn spawn_thread(
 }
 
 /// Whatever arrives during one fsync shares the next, so group commit needs no timer.
-fn run_holder(mut holder: Holder, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
+fn run_replica(mut replica: Replica, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
     loop {
-        dispatcher.dispatch(&mut holder.messages);
-        let timeout = holder.get_deadline().saturating_sub(dispatcher.get_time());
-        let Some(inputs) = dispatcher.mailboxes().holder.receive(HOLDER_BATCH_LENGTH, timeout)
+        dispatcher.dispatch(&mut replica.messages);
+        let timeout = replica.get_deadline().saturating_sub(dispatcher.get_time());
+        let Some(inputs) = dispatcher.mailboxes().replica.receive(REPLICA_BATCH_LENGTH, timeout)
         else {
-            return Ok(holder.close(dispatcher.get_time())?);
+            return Ok(replica.close(dispatcher.get_time())?);
         };
         let now = dispatcher.get_time();
         for input in inputs {
-            holder.handle_input(input, now)?;
-            if holder.is_commit_due() {
-                holder.commit()?;
-                dispatcher.dispatch(&mut holder.messages);
+            replica.handle_input(input, now)?;
+            if replica.is_commit_due() {
+                replica.commit()?;
+                dispatcher.dispatch(&mut replica.messages);
             }
         }
-        holder.advance(now)?;
-        holder.commit()?;
+        replica.advance(now)?;
+        replica.commit()?;
     }
 }
 

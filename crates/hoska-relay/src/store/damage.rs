@@ -15,7 +15,7 @@ use super::Bucket;
 /// Further damaged events are found again after these have been replaced.
 const MAX_DAMAGED_EVENTS: usize = 16_384;
 
-/// Written by the holder, and shared with the readers.
+/// Written by the replica, and shared with the readers.
 #[derive(Clone, Default)]
 pub(crate) struct DamagedEvents(Arc<Mutex<BTreeMap<(Topic, EventId), Bucket>>>);
 

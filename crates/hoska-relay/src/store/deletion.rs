@@ -84,7 +84,8 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Moves the horizon past `epoch` and records its number of messages, before they are deleted.
+    /// Moves the retention watermark past `epoch` and records its number of messages, before they
+    /// are deleted.
     pub fn mark_expired(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
         self.open_tombstone_list(topic, epoch)?;
         let mut message_count = 0;
@@ -94,16 +95,23 @@ impl StoreWriter {
         }
         let message_count = u32::try_from(message_count).unwrap_or(u32::MAX);
         self.raise_expired_count(topic, epoch, message_count)?;
-        self.change_horizon(topic, |horizon| horizon.own = horizon.own.max(epoch + 1))
+        self.change_retention_watermark(topic, |retention_watermark| {
+            retention_watermark.own = retention_watermark.own.max(epoch + 1)
+        })
     }
 
-    /// Records the horizon that `relay` claims.
-    pub fn add_horizon_claim(&mut self, topic: &Topic, relay: RelayId, epoch: Epoch) -> Result<()> {
-        self.change_horizon(topic, |horizon| {
-            horizon.claims.retain(|(_, claimant)| *claimant != relay);
-            horizon.claims.push((epoch, relay));
-            horizon.claims.sort_by_key(|(epoch, _)| Reverse(*epoch));
-            horizon.claims.truncate(2);
+    /// Records the retention watermark that `relay` claims.
+    pub fn add_retention_watermark_claim(
+        &mut self,
+        topic: &Topic,
+        relay: RelayId,
+        epoch: Epoch,
+    ) -> Result<()> {
+        self.change_retention_watermark(topic, |retention_watermark| {
+            retention_watermark.claims.retain(|(_, claimant)| *claimant != relay);
+            retention_watermark.claims.push((epoch, relay));
+            retention_watermark.claims.sort_by_key(|(epoch, _)| Reverse(*epoch));
+            retention_watermark.claims.truncate(2);
         })
     }
 
@@ -113,7 +121,7 @@ impl StoreWriter {
     }
 
     /// Stages one step of compaction. An indexed record that is damaged remains so, and is replaced
-    /// from another home like any other.
+    /// from another primary replica like any other.
     pub fn compact_log(&mut self) -> Result<Compaction> {
         let start = self.staged_checkpoint.log_start;
         let Records { intact, end, has_read_error } =

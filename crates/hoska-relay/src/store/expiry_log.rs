@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::StoreWriter;
 use super::record::Location;
-use super::schema::{self, Horizon};
+use super::schema::{self, RetentionWatermark};
 use crate::storage::Result;
 
 const EXPIRY_TAG: u8 = 0xff;
@@ -22,7 +22,7 @@ const MAX_ENTRY_COUNT: usize = 4096;
 pub(super) enum ExpiryEntry {
     Tombstone(Tombstone),
     MessageCount { epoch: Epoch, message_count: u32 },
-    Horizon(Epoch),
+    RetentionWatermark(Epoch),
 }
 
 pub(super) fn is_expiry_record(payload: &[u8]) -> bool {
@@ -63,37 +63,48 @@ impl StoreWriter {
                 ExpiryEntry::MessageCount { epoch, message_count } => {
                     self.index_expired_count(&topic, epoch, message_count)?;
                 }
-                ExpiryEntry::Horizon(epoch) => self.recover_horizon(&topic, epoch)?,
+                ExpiryEntry::RetentionWatermark(epoch) => {
+                    self.recover_retention_watermark(&topic, epoch)?
+                }
             }
         }
         Ok(())
     }
 
-    /// The horizon counts as the claim of two relays, and not as this store's own: damage may have
-    /// taken events from below it, which pulls must not leave out.
-    fn recover_horizon(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
-        let key = schema::encode_horizon_key(topic);
-        let horizon: Horizon = self.get_row(&key)?;
-        if horizon.get_epoch() < epoch {
-            self.put_row(key, &Horizon { claims: vec![(epoch, PublicKey([0; 32])); 2], ..horizon });
+    /// The retention watermark counts as the claim of two relays, and not as this store's own:
+    /// damage may have taken events from below it, which pulls must not leave out.
+    fn recover_retention_watermark(&mut self, topic: &Topic, epoch: Epoch) -> Result<()> {
+        let key = schema::encode_retention_watermark_key(topic);
+        let retention_watermark: RetentionWatermark = self.get_row(&key)?;
+        if retention_watermark.get_epoch() < epoch {
+            self.put_row(
+                key,
+                &RetentionWatermark {
+                    claims: vec![(epoch, PublicKey([0; 32])); 2],
+                    ..retention_watermark
+                },
+            );
         }
         Ok(())
     }
 
-    /// Stages the result of `change`, and a log entry if that raises the horizon.
-    pub(super) fn change_horizon(
+    /// Stages the result of `change`, and a log entry if that raises the retention watermark.
+    pub(super) fn change_retention_watermark(
         &mut self,
         topic: &Topic,
-        change: impl FnOnce(&mut Horizon),
+        change: impl FnOnce(&mut RetentionWatermark),
     ) -> Result<()> {
-        let key = schema::encode_horizon_key(topic);
-        let mut horizon: Horizon = self.get_row(&key)?;
-        let previous_epoch = horizon.get_epoch();
-        change(&mut horizon);
-        if horizon.get_epoch() > previous_epoch {
-            self.stage_expiry_entry(topic, ExpiryEntry::Horizon(horizon.get_epoch()));
+        let key = schema::encode_retention_watermark_key(topic);
+        let mut retention_watermark: RetentionWatermark = self.get_row(&key)?;
+        let previous_epoch = retention_watermark.get_epoch();
+        change(&mut retention_watermark);
+        if retention_watermark.get_epoch() > previous_epoch {
+            self.stage_expiry_entry(
+                topic,
+                ExpiryEntry::RetentionWatermark(retention_watermark.get_epoch()),
+            );
         }
-        self.put_row(key, &horizon);
+        self.put_row(key, &retention_watermark);
         Ok(())
     }
 }

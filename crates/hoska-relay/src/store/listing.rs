@@ -29,7 +29,7 @@ pub(crate) struct AgedId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IdPage {
     pub ids: Vec<EventId>,
-    /// The messages and chunks below the requester's horizon, which are not in `ids`.
+    /// The messages and chunks below the requester's retention watermark, which are not in `ids`.
     pub old_ids: Vec<AgedId>,
     /// The listing of the rest.
     pub next: Option<Listing>,
@@ -41,7 +41,7 @@ impl Store {
         &self,
         topic: Topic,
         Listing { first, skip, last }: Listing,
-        horizon: Epoch,
+        retention_watermark: Epoch,
     ) -> Result<IdPage> {
         let start = EventCursor { topic, bucket: first, position: skip };
         let bounds = [start, EventCursor::at_end(topic, last)];
@@ -50,7 +50,7 @@ impl Store {
         let next = next.map(|cursor| Listing { first: cursor.bucket, skip: cursor.position, last });
         let (time, mut ids, mut old_ids) = (self.get_time()?, Vec::new(), Vec::new());
         for &(EventCursor { bucket, .. }, row) in rows.iter().take(MAX_LISTED_IDS) {
-            if bucket.class == Class::Control || bucket.epoch >= horizon {
+            if bucket.class == Class::Control || bucket.epoch >= retention_watermark {
                 ids.push(row.id);
             } else {
                 let age = time.saturating_sub(row.stored_at);

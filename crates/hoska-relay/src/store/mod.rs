@@ -32,7 +32,7 @@ pub(crate) use writer::StoreWriter;
 
 use self::damage::DamagedEvents;
 use self::row::Row;
-use self::schema::{CHECKPOINT_KEY, Checkpoint, Horizon, IdEntry};
+use self::schema::{CHECKPOINT_KEY, Checkpoint, IdEntry, RetentionWatermark};
 use crate::storage::{Result, Storage};
 
 const MALFORMED_ROW: &str = "a row is malformed";
@@ -148,10 +148,11 @@ impl Store {
         Ok(has_messages)
     }
 
-    /// Returns true if the key of the message `id` is stored, and its epoch is below the horizon.
-    pub fn is_below_horizon(&self, topic: &Topic, id: EventId) -> Result<bool> {
-        let horizon = self.get_horizon(topic)?;
-        if horizon == 0 {
+    /// Returns true if the key of the message `id` is stored, and its epoch is below the retention
+    /// watermark.
+    pub fn is_below_retention_watermark(&self, topic: &Topic, id: EventId) -> Result<bool> {
+        let retention_watermark = self.get_retention_watermark(topic)?;
+        if retention_watermark == 0 {
             return Ok(false);
         }
         // A key and the events under it share their prefix and their epoch.
@@ -160,7 +161,10 @@ impl Store {
             |_| Some(()),
             |count, _| count == 0,
         )?;
-        Ok(rows.iter().flat_map(|(_, entries)| entries).any(|entry| entry.bucket.epoch < horizon))
+        Ok(rows
+            .iter()
+            .flat_map(|(_, entries)| entries)
+            .any(|entry| entry.bucket.epoch < retention_watermark))
     }
 
     /// Returns the time of the last commit.
@@ -169,13 +173,15 @@ impl Store {
     }
 
     /// Returns the epoch below which messages of `topic` have expired, here or at two other relays.
-    pub fn get_horizon(&self, topic: &Topic) -> Result<Epoch> {
-        Ok(self.get_row::<Horizon>(&schema::encode_horizon_key(topic))?.get_epoch())
+    pub fn get_retention_watermark(&self, topic: &Topic) -> Result<Epoch> {
+        Ok(self
+            .get_row::<RetentionWatermark>(&schema::encode_retention_watermark_key(topic))?
+            .get_epoch())
     }
 
     /// Returns the epoch below which this store has deleted messages of `topic`.
-    pub fn get_own_horizon(&self, topic: &Topic) -> Result<Epoch> {
-        Ok(self.get_row::<Horizon>(&schema::encode_horizon_key(topic))?.own)
+    pub fn get_own_retention_watermark(&self, topic: &Topic) -> Result<Epoch> {
+        Ok(self.get_row::<RetentionWatermark>(&schema::encode_retention_watermark_key(topic))?.own)
     }
 
     fn get_row<T: Row + Default>(&self, key: &[u8]) -> Result<T> {

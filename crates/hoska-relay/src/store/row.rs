@@ -6,7 +6,9 @@ use hoska_wire::{Digest, codec};
 use serde::de::DeserializeOwned;
 
 use super::ScrubCursor;
-use super::schema::{Checkpoint, EventRow, Horizon, IdEntry, TombstoneSummary, UnreadRange};
+use super::schema::{
+    Checkpoint, EventRow, IdEntry, RetentionWatermark, TombstoneSummary, UnreadRange,
+};
 
 /// Above every count, position and offset that a store can reach.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -65,6 +67,6 @@ impl Row for bool {}
 
 impl Row for TombstoneSummary {}
 
-impl Row for Horizon {}
+impl Row for RetentionWatermark {}
 
 impl Row for ScrubCursor {}

@@ -10,7 +10,7 @@
 //! | `i`, topic, short ID | the [`IdEntry`] of each event with that short ID |
 //! | `r`, topic, short ID | the number of stored replies to that message |
 //! | `n`, topic, short ID | true, for an event that was stored after its tombstone |
-//! | `h`, topic | [`Horizon`] |
+//! | `h`, topic | [`RetentionWatermark`] |
 //! | `u`, offset | [`UnreadRange`] |
 //! | `x`, topic, epoch | a lower bound of the number of messages of an expired epoch |
 //! | `y`, topic, optional epoch | [`TombstoneSummary`] |
@@ -89,14 +89,14 @@ pub(super) struct TombstoneSummary {
 
 /// The epoch below which a topic's messages have expired.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Horizon {
+pub(super) struct RetentionWatermark {
     pub own: Epoch,
-    /// The two highest horizons of other relays, descending. A new disk learns its horizon from
-    /// them, and needs both because either relay may lie.
+    /// The two highest retention watermarks of other relays, descending. A new disk learns its
+    /// retention watermark from them, and needs both because either relay may lie.
     pub claims: Vec<(Epoch, RelayId)>,
 }
 
-impl Horizon {
+impl RetentionWatermark {
     pub fn get_epoch(&self) -> Epoch {
         self.claims.get(1).map_or(self.own, |(claim, _)| self.own.max(*claim))
     }
@@ -202,7 +202,7 @@ pub(super) fn encode_restored_key(topic: &Topic, id: EventId) -> Vec<u8> {
     [b"n", &topic.0[..], &id.to_short().0].concat()
 }
 
-pub(super) fn encode_horizon_key(topic: &Topic) -> Vec<u8> {
+pub(super) fn encode_retention_watermark_key(topic: &Topic) -> Vec<u8> {
     [b"h", &topic.0[..]].concat()
 }
 

@@ -37,7 +37,8 @@ impl Store {
     /// Returns the fingerprint of the tombstones of `topic`, or `None` if nothing of it has expired.
     pub fn find_expiry_fingerprint(&self, topic: &Topic) -> Result<Option<Fingerprint>> {
         let fingerprint = self.get_tombstone_fingerprint(topic, None)?;
-        Ok((fingerprint.count > 0 || self.get_horizon(topic)? > 0).then_some(fingerprint))
+        Ok((fingerprint.count > 0 || self.get_retention_watermark(topic)? > 0)
+            .then_some(fingerprint))
     }
 
     /// Lists the first page of `range`.
@@ -82,7 +83,7 @@ impl StoreWriter {
     }
 
     /// Starts the retention period of a stored message or chunk again. Members repeat repairs for as
-    /// long as a holder is full, so those renew only what has expired at another home.
+    /// long as a replica is full, so those renew only what has expired at another primary replica.
     pub fn renew_event(&mut self, envelope: &Envelope, is_repair: bool) -> Result<()> {
         let (topic, id, bucket) =
             (envelope.topic(), envelope.id(), Bucket::from_envelope(envelope));

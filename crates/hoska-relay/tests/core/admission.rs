@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use hoska_relay::Limits;
-use hoska_wire::frame::{Holder, Refusal, SubscriptionMode};
+use hoska_wire::frame::{Refusal, Replica, SubscriptionMode};
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Credential, Topic};
 
@@ -140,12 +140,12 @@ fn one_credential_cannot_take_all_connections() {
 }
 
 #[test]
-fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
+fn edge_answers_repeated_reads_of_a_large_create_event_without_its_replica() {
     let mut cluster = Cluster::start(3);
     let header = Group::new(1).control_events[0].header().clone();
     let create = assemble(&header, &[7; 150_000]);
     cluster.save_events(0, std::slice::from_ref(&create));
-    let (device, holder) = (cluster.connect_device(0), Holder::Exactly(cluster.get_id(1)));
+    let (device, replica) = (cluster.connect_device(0), Replica::Exactly(cluster.get_id(1)));
     let query = Query::Read {
         range: build_full_range(Class::Control),
         skip: 0,
@@ -153,7 +153,7 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
         max_bytes: 1000,
     };
     for next in [None, Some((0, 1))] {
-        let request = cluster.devices[device].send_query(create.topic(), holder, query.clone());
+        let request = cluster.devices[device].send_query(create.topic(), replica, query.clone());
         let envelopes = [create.bytes().clone()].into_iter().collect();
         let answer = cluster.wait_for_outcome(device, request).answer.clone();
         assert_eq!(answer, Some(Answer::Read { envelopes, next }));
@@ -165,45 +165,46 @@ fn edge_answers_repeated_reads_of_a_large_create_event_without_its_holder() {
 fn full_relays_refuse_keep_serving_and_recover() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
-    let holders = cluster.rank_relays(group.topic);
-    let homes = &holders[..3];
-    holders[1..].iter().for_each(|relay| cluster.nodes[*relay].storage.set_capacity(Some(0)));
+    let replicas = cluster.rank_relays(group.topic);
+    let primaries = &replicas[..3];
+    replicas[1..].iter().for_each(|relay| cluster.nodes[*relay].storage.set_capacity(Some(0)));
     // The first publish meets the full disk in its append, and the second before it.
     for _ in 0..2 {
-        let outcome = cluster.publish_events(homes[1], &[group.create_message()]);
+        let outcome = cluster.publish_events(primaries[1], &[group.create_message()]);
         assert!(
             matches!(outcome.refusal, Some(Refusal::Full { .. })) && outcome.receipts.len() == 1
         );
         cluster.run_seconds(2);
     }
-    assert!(cluster.get_status(homes[1]).is_full);
-    assert_eq!(cluster.read_stored_ids(homes[1], group.topic).len(), 2);
+    assert!(cluster.get_status(primaries[1]).is_full);
+    assert_eq!(cluster.read_stored_ids(primaries[1], group.topic).len(), 2);
     assert_eq!(
         cluster.save_events(0, &group.control_events).len(),
         3,
         "stored events need no space"
     );
-    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
+    primaries.iter().for_each(|primary| cluster.nodes[*primary].storage.set_capacity(None));
     cluster.wait_until("every home has every event", |cluster| {
-        homes.iter().all(|home| cluster.get_status(*home).event_count == 4)
+        primaries.iter().all(|primary| cluster.get_status(*primary).event_count == 4)
     });
 }
 
 #[test]
-fn stand_ins_save_what_full_homes_refuse() {
+fn fallback_replicas_save_what_full_primaries_refuse() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
-    let homes = cluster.rank_relays(group.topic)[..3].to_vec();
-    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(Some(0)));
-    // The edge learns of the full disks from the first refusals, and then from the homes' states.
+    let primaries = cluster.rank_relays(group.topic)[..3].to_vec();
+    primaries.iter().for_each(|primary| cluster.nodes[*primary].storage.set_capacity(Some(0)));
+    // The edge learns of the full disks from the first refusals, and then from the primary
+    // replicas' states.
     for _ in 0..2 {
-        let outcome = cluster.publish_events(homes[0], &[group.create_message()]);
+        let outcome = cluster.publish_events(primaries[0], &[group.create_message()]);
         assert_eq!(outcome.receipts.len(), 2, "{:?}", outcome.refusal);
         cluster.run_seconds(2);
     }
-    homes.iter().for_each(|home| cluster.nodes[*home].storage.set_capacity(None));
+    primaries.iter().for_each(|primary| cluster.nodes[*primary].storage.set_capacity(None));
     cluster.wait_until("every home has every event", |cluster| {
-        homes.iter().all(|home| cluster.get_status(*home).event_count == 4)
+        primaries.iter().all(|primary| cluster.get_status(*primary).event_count == 4)
     });
 }
 
@@ -216,7 +217,7 @@ fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
     cluster.devices[device].is_reading_paused = true;
     let query = build_read(Class::Message);
     for _ in 0..100 {
-        cluster.devices[device].send_query(group.topic, Holder::Any, query.clone());
+        cluster.devices[device].send_query(group.topic, Replica::Any, query.clone());
     }
     cluster.run_seconds(5);
     cluster.devices[device].is_reading_paused = false;
@@ -228,15 +229,15 @@ fn many_pipelined_queries_wait_for_the_reader_and_are_all_answered() {
 }
 
 #[test]
-fn holder_refuses_pages_beyond_what_its_link_has_queued() {
+fn replica_refuses_pages_beyond_what_its_link_has_queued() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
     cluster.save_events(0, &group.create_messages(1000));
-    let (holder, devices) =
-        (Holder::Exactly(cluster.get_id(1)), [0; 20].map(|edge| cluster.connect_device(edge)));
+    let (replica, devices) =
+        (Replica::Exactly(cluster.get_id(1)), [0; 20].map(|edge| cluster.connect_device(edge)));
     let query = build_read(Class::Message);
     for device in &devices {
-        cluster.devices[*device].send_query(group.topic, holder, query.clone());
+        cluster.devices[*device].send_query(group.topic, replica, query.clone());
     }
     cluster.run_steps(5);
     let outcomes = devices.iter().map(|device| &cluster.devices[*device].outcomes[0]);

@@ -7,10 +7,10 @@ use hoska_wire::{Class, RelayId};
 
 use crate::cluster::{Cluster, DeviceIndex};
 
-/// Returns the holders of each version that `device` has been told of.
+/// Returns the replicas of each version that `device` has been told of.
 fn list_versions(cluster: &Cluster, device: DeviceIndex) -> Vec<BTreeSet<RelayId>> {
     let versions = cluster.devices[device].versions.values();
-    versions.map(|holders| holders.iter().copied().collect()).collect()
+    versions.map(|replicas| replicas.iter().copied().collect()).collect()
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn hot_group_with_joining_edges_and_attachments_causes_no_checkpoint() {
 }
 
 #[test]
-fn home_that_differs_from_two_others_is_left_to_replication() {
+fn primary_that_differs_from_two_others_is_left_to_replication() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let [omitter, _, _, edge] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
@@ -49,18 +49,20 @@ fn home_that_differs_from_two_others_is_left_to_replication() {
 }
 
 #[test]
-fn homes_that_all_lose_their_disks_are_reported_once() {
+fn primaries_that_all_lose_their_disks_are_reported_once() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
-    let (homes, edge) = (&ranking[..3], ranking[3]);
+    let (primaries, edge) = (&ranking[..3], ranking[3]);
     let device = cluster.connect_follower(edge, group.topic);
     cluster.save_events(edge, &group.create_messages(2));
-    homes.iter().for_each(|home| cluster.kill_relay(*home));
-    homes.iter().for_each(|home| cluster.restart_with_storage(*home, MemoryStorage::default()));
+    primaries.iter().for_each(|primary| cluster.kill_relay(*primary));
+    primaries
+        .iter()
+        .for_each(|primary| cluster.restart_with_storage(*primary, MemoryStorage::default()));
     cluster.run_seconds(20);
-    let [holders] = &list_versions(&cluster, device)[..] else { panic!("expected one version") };
-    assert!(homes.iter().any(|home| holders.contains(&cluster.get_id(*home))));
+    let [replicas] = &list_versions(&cluster, device)[..] else { panic!("expected one version") };
+    assert!(primaries.iter().any(|primary| replicas.contains(&cluster.get_id(*primary))));
 }
 
 #[test]
@@ -81,21 +83,23 @@ fn heal_is_reported_only_for_the_topic_that_has_changed() {
 }
 
 #[test]
-fn closing_the_links_of_unreachable_homes_causes_no_further_checkpoint() {
+fn closing_the_links_of_unreachable_primaries_causes_no_further_checkpoint() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
-    let [home, _, _, stand_in] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
-    let device = cluster.connect_follower(home, group.topic);
-    cluster.isolate_relays(&[home, stand_in]);
+    let [primary, _, _, fallback_replica] = cluster.rank_relays(group.topic)[..] else {
+        unreachable!()
+    };
+    let device = cluster.connect_follower(primary, group.topic);
+    cluster.isolate_relays(&[primary, fallback_replica]);
     cluster.run_seconds(7);
     let versions = list_versions(&cluster, device);
-    assert!(versions.contains(&[cluster.get_id(stand_in)].into()));
+    assert!(versions.contains(&[cluster.get_id(fallback_replica)].into()));
     cluster.run_seconds(10);
     assert_eq!(list_versions(&cluster, device), versions);
 }
 
 #[test]
-fn new_subscriber_learns_of_holders_that_have_differed_for_a_while() {
+fn new_subscriber_learns_of_replicas_that_have_differed_for_a_while() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
     let message = [group.create_message()];

@@ -2,7 +2,7 @@
 
 use hoska_relay::Limits;
 use hoska_relay::storage::{MemoryStorage, Storage};
-use hoska_wire::frame::{Holder, Refusal};
+use hoska_wire::frame::{Refusal, Replica};
 use hoska_wire::query::{Answer, Difference};
 use hoska_wire::{Class, Envelope};
 
@@ -23,18 +23,19 @@ fn save_files(cluster: &mut Cluster) -> u64 {
     6 * 10
 }
 
-/// Compares with `home` at every step, and checks that only answers with all `messages` are
+/// Compares with `primary` at every step, and checks that only answers with all `messages` are
 /// complete. Returns whether the last one was.
 #[track_caller]
 fn check_answers(
     cluster: &mut Cluster,
-    home: RelayIndex,
+    primary: RelayIndex,
     (group, messages): (&Group, &[Envelope]),
     step_count: usize,
 ) -> bool {
-    let (device, holder) = (cluster.connect_device(home), Holder::Exactly(cluster.get_id(home)));
+    let (device, replica) =
+        (cluster.connect_device(primary), Replica::Exactly(cluster.get_id(primary)));
     for _ in 0..step_count {
-        cluster.devices[device].send_query(group.topic, holder, build_comparison(messages));
+        cluster.devices[device].send_query(group.topic, replica, build_comparison(messages));
         cluster.run_steps(1);
     }
     let outcomes = &cluster.devices[device].outcomes;
@@ -110,7 +111,7 @@ fn added_relays_do_not_become_complete_from_each_other() {
 }
 
 #[test]
-fn homes_that_regain_space_are_complete_only_with_what_stand_ins_have_saved() {
+fn primaries_that_regain_space_are_complete_only_with_what_fallback_replicas_have_saved() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
@@ -125,7 +126,7 @@ fn homes_that_regain_space_are_complete_only_with_what_stand_ins_have_saved() {
 }
 
 #[test]
-fn homes_on_one_side_of_a_partition_are_complete_only_with_what_the_other_has_saved() {
+fn primaries_on_one_side_of_a_partition_are_complete_only_with_what_the_other_has_saved() {
     // Links are closed in the longer partition.
     for seconds in [0, 4, 15] {
         let mut cluster = Cluster::start(5);
@@ -142,7 +143,7 @@ fn homes_on_one_side_of_a_partition_are_complete_only_with_what_the_other_has_sa
 }
 
 #[test]
-fn paused_home_is_complete_only_with_what_was_saved_meanwhile() {
+fn paused_primary_is_complete_only_with_what_was_saved_meanwhile() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
     cluster.nodes[0].is_paused = true;
@@ -155,7 +156,7 @@ fn paused_home_is_complete_only_with_what_was_saved_meanwhile() {
 }
 
 #[test]
-fn home_whose_copying_is_overdue_is_not_ready() {
+fn primary_whose_copying_is_overdue_is_not_ready() {
     let mut cluster = Cluster::start(3);
     cluster.create_group(1);
     cluster.run_seconds(2);
@@ -179,7 +180,7 @@ fn relay_is_not_ready_while_too_few_relays_have_space() {
 }
 
 #[test]
-fn stand_in_saves_a_reply_to_a_thread_that_exceeds_the_memory_of_a_pull() {
+fn fallback_replica_saves_a_reply_to_a_thread_that_exceeds_the_memory_of_a_pull() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let mut parent = group.create_message();
@@ -199,7 +200,7 @@ fn stand_in_saves_a_reply_to_a_thread_that_exceeds_the_memory_of_a_pull() {
 }
 
 #[test]
-fn event_on_distant_stand_ins_reaches_those_in_use_while_the_homes_are_full() {
+fn event_on_distant_fallback_replicas_reaches_those_in_use_while_the_primaries_are_full() {
     let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
@@ -216,7 +217,7 @@ fn event_on_distant_stand_ins_reaches_those_in_use_while_the_homes_are_full() {
 }
 
 #[test]
-fn event_on_full_stand_ins_is_found_and_is_not_copied_to_the_next_ones() {
+fn event_on_full_fallback_replicas_is_found_and_is_not_copied_to_the_next_ones() {
     let mut cluster = Cluster::start(9);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
@@ -234,7 +235,7 @@ fn event_on_full_stand_ins_is_found_and_is_not_copied_to_the_next_ones() {
 }
 
 #[test]
-fn repair_copies_to_further_stand_ins_only_the_events_that_full_ones_lack() {
+fn repair_copies_to_further_fallback_replicas_only_the_events_that_full_ones_lack() {
     let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
@@ -259,11 +260,11 @@ fn repair_copies_to_further_stand_ins_only_the_events_that_full_ones_lack() {
 }
 
 #[test]
-fn full_stand_ins_copy_nothing_to_the_next_ones_while_no_home_is_reachable() {
+fn full_fallback_replicas_copy_nothing_to_the_next_ones_while_no_primary_is_reachable() {
     let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);
     let (ranking, message) = (cluster.rank_relays(group.topic), [group.create_message()]);
-    ranking[..3].iter().for_each(|&home| cluster.kill_relay(home));
+    ranking[..3].iter().for_each(|&primary| cluster.kill_relay(primary));
     cluster.run_seconds(2);
     cluster.save_events(ranking[3], &[&group.control_events[..], &message].concat());
     fill_disks(&mut cluster, &ranking[3..5]);
@@ -275,16 +276,18 @@ fn full_stand_ins_copy_nothing_to_the_next_ones_while_no_home_is_reachable() {
 }
 
 #[test]
-fn no_home_is_complete_without_an_event_that_a_stand_in_has_just_saved() {
+fn no_primary_is_complete_without_an_event_that_a_fallback_replica_has_just_saved() {
     for edge_rank in [0, 3, 4] {
         let mut cluster = Cluster::start(5);
         let group = cluster.create_group(1);
         let ranking = cluster.rank_relays(group.topic);
-        let (edge, homes) = (ranking[edge_rank], [ranking[1], ranking[2]]);
-        cluster.cuts.extend(homes.into_iter().flat_map(|home| [(edge, home), (home, edge)]));
+        let (edge, primaries) = (ranking[edge_rank], [ranking[1], ranking[2]]);
+        cluster
+            .cuts
+            .extend(primaries.into_iter().flat_map(|primary| [(edge, primary), (primary, edge)]));
         cluster.run_seconds(4);
         let [sender, readers @ ..] =
-            [edge, homes[0], homes[1]].map(|it| cluster.connect_device(it));
+            [edge, primaries[0], primaries[1]].map(|it| cluster.connect_device(it));
         let mut messages = Vec::new();
         for _ in 0..4 {
             messages.push(group.create_message());
@@ -293,10 +296,10 @@ fn no_home_is_complete_without_an_event_that_a_stand_in_has_just_saved() {
             for delay_steps in [0, 170] {
                 cluster.run_steps(delay_steps);
                 let requests = [0, 1].map(|index| {
-                    let holder = Holder::Exactly(cluster.get_id(homes[index]));
+                    let replica = Replica::Exactly(cluster.get_id(primaries[index]));
                     cluster.devices[readers[index]].send_query(
                         group.topic,
-                        holder,
+                        replica,
                         build_comparison(&messages),
                     )
                 });

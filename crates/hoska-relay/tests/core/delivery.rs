@@ -109,7 +109,7 @@ fn stalled_reader_is_told_to_resync_and_does_not_affect_others() {
 }
 
 #[test]
-fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_holder_is_announced() {
+fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_replica_is_announced() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let [edge, _, _, publishing_edge] = cluster.rank_relays(group.topic)[..] else {

@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
-    DeviceFrame, FrontCoded, Handle, Holder, HolderVersion, Refusal, RelayFrame, RequestId,
+    DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, Replica, ReplicaVersion, RequestId,
     Subscription, SubscriptionMode,
 };
 use hoska_wire::query::{Answer, Query, Range};
@@ -26,9 +26,9 @@ pub struct Outcome {
     pub refusal: Option<Refusal>,
     pub answer: Option<Answer>,
     /// The other fields of the answer's frame.
-    pub holder: Option<RelayId>,
+    pub replica: Option<RelayId>,
     pub is_complete: bool,
-    pub horizon: Epoch,
+    pub retention_watermark: Epoch,
 }
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub struct Device {
     pub directory_count: usize,
     pub received_length: usize,
     pub close_reason: Option<Refusal>,
-    /// The holders of each version that a checkpoint has named.
+    /// The replicas of each version that a checkpoint has named.
     pub versions: BTreeMap<(Topic, u32), Vec<RelayId>>,
     pub uploaded_length: Option<u32>,
     /// The frame that each offer replaces, and as much of its envelope as has arrived.
@@ -148,16 +148,16 @@ impl Device {
         request_id as usize
     }
 
-    pub fn send_query(&mut self, topic: Topic, holder: Holder, query: Query) -> usize {
+    pub fn send_query(&mut self, topic: Topic, replica: Replica, query: Query) -> usize {
         let request_id = self.add_outcome();
-        if let Holder::Exactly(id) = holder {
-            self.outcomes[request_id as usize].holder = Some(id);
+        if let Replica::Exactly(id) = replica {
+            self.outcomes[request_id as usize].replica = Some(id);
         }
         self.send_frame(&DeviceFrame::Query {
             request_id,
             topic,
             wrap_hint: WRAP_HINT,
-            holder,
+            replica,
             query,
         });
         request_id as usize
@@ -174,13 +174,13 @@ impl Device {
 
     pub fn compare_stale_topics(&mut self) {
         for topic in std::mem::take(&mut self.stale_topics) {
-            self.compare_topic(topic, Holder::Any);
+            self.compare_topic(topic, Replica::Any);
         }
     }
 
-    fn compare_topic(&mut self, topic: Topic, holder: Holder) {
+    fn compare_topic(&mut self, topic: Topic, replica: Replica) {
         let ranges = vec![(build_full_range(Class::Control), Digest::default().to_fingerprint())];
-        let index = self.send_query(topic, holder, Query::Compare(ranges));
+        let index = self.send_query(topic, replica, Query::Compare(ranges));
         self.follow_requests.insert(index as RequestId, topic);
     }
 
@@ -238,18 +238,24 @@ impl Device {
                 assert_eq!(receipt.verify(&outcome.published_ids), Ok(()));
                 outcome.receipts.insert(receipt.relay);
             }
-            RelayFrame::Answer { request_id, holder, is_complete, horizon, answer } => {
-                let holder = holder.xor(self.outcomes[request_id as usize].holder).unwrap();
+            RelayFrame::Answer {
+                request_id,
+                replica,
+                is_complete,
+                retention_watermark,
+                answer,
+            } => {
+                let replica = replica.xor(self.outcomes[request_id as usize].replica).unwrap();
                 if let Some(topic) = self.follow_requests.remove(&request_id) {
-                    self.continue_following(topic, holder, &answer);
+                    self.continue_following(topic, replica, &answer);
                 }
                 let outcome = &mut self.outcomes[request_id as usize];
                 assert!(outcome.answer.is_none() && outcome.refusal.is_none());
                 *outcome = Outcome {
                     answer: Some(answer),
-                    holder: Some(holder),
+                    replica: Some(replica),
                     is_complete,
-                    horizon,
+                    retention_watermark,
                     ..Outcome::default()
                 };
             }
@@ -260,17 +266,18 @@ impl Device {
             RelayFrame::Broadcast { payload, .. } => self.broadcasts.push(payload),
             RelayFrame::Heartbeat | RelayFrame::Idle => self.heartbeat_count += 1,
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
-            RelayFrame::Checkpoint { handle, versions } => {
+            RelayFrame::DigestChanged { handle, versions } => {
                 let topic = self.subscriptions[handle as usize].0;
-                for HolderVersion { version, holders } in versions {
-                    let ids =
-                        holders.iter().map(|prefix| self.directory.resolve_prefix(prefix).unwrap());
-                    let holders = Vec::from_iter(ids);
-                    let holder = holders.first().map(|holder| Holder::Exactly(*holder));
-                    if self.versions.insert((topic, version), holders).is_none() {
+                for ReplicaVersion { version, replicas } in versions {
+                    let ids = replicas
+                        .iter()
+                        .map(|prefix| self.directory.resolve_prefix(prefix).unwrap());
+                    let replicas = Vec::from_iter(ids);
+                    let replica = replicas.first().map(|replica| Replica::Exactly(*replica));
+                    if self.versions.insert((topic, version), replicas).is_none() {
                         self.resync_count += 1;
-                        let holder = holder.filter(|_| self.followed_topics.contains(&topic));
-                        holder.into_iter().for_each(|holder| self.compare_topic(topic, holder));
+                        let replica = replica.filter(|_| self.followed_topics.contains(&topic));
+                        replica.into_iter().for_each(|replica| self.compare_topic(topic, replica));
                     }
                 }
             }
@@ -302,7 +309,13 @@ impl Device {
         }
         assert_eq!(Manifest::compute(&prefix), fragment.manifest);
         match frame {
-            RelayFrame::Answer { request_id, holder, is_complete, horizon, mut answer } => {
+            RelayFrame::Answer {
+                request_id,
+                replica,
+                is_complete,
+                retention_watermark,
+                mut answer,
+            } => {
                 if let Answer::Read { envelopes, .. } | Answer::Fetch { envelopes, .. } =
                     &mut answer
                 {
@@ -310,9 +323,9 @@ impl Device {
                 }
                 self.handle_frame(RelayFrame::Answer {
                     request_id,
-                    holder,
+                    replica,
                     is_complete,
-                    horizon,
+                    retention_watermark,
                     answer,
                 });
             }
@@ -325,8 +338,8 @@ impl Device {
         self.delivered.push(envelope);
     }
 
-    /// Reads everything from the holder that answered the comparison. A topic fits in one page.
-    fn continue_following(&mut self, topic: Topic, holder: RelayId, answer: &Answer) {
+    /// Reads everything from the replica that answered the comparison. A topic fits in one page.
+    fn continue_following(&mut self, topic: Topic, replica: RelayId, answer: &Answer) {
         if let Answer::Read { envelopes, next } = answer {
             assert_eq!(*next, None);
             let envelopes = envelopes.expand().unwrap().into_iter();
@@ -334,7 +347,7 @@ impl Device {
             return;
         }
         for class in [Class::Control, Class::Urgent, Class::Message] {
-            let index = self.send_query(topic, Holder::Exactly(holder), build_read(class));
+            let index = self.send_query(topic, Replica::Exactly(replica), build_read(class));
             self.follow_requests.insert(index as RequestId, topic);
         }
     }

@@ -43,8 +43,8 @@ impl Load {
         assert!(publishes.all(|outcome| outcome.is_saved()));
         assert!(self.expected_ids.iter().flatten().all(|id| device.known_ids.contains(id)));
         for (group, ids) in self.groups.iter().zip(&self.expected_ids) {
-            for home in cluster.rank_relays(group.topic).into_iter().take(3) {
-                let stored_ids = cluster.read_stored_ids(home, group.topic);
+            for primary in cluster.rank_relays(group.topic).into_iter().take(3) {
+                let stored_ids = cluster.read_stored_ids(primary, group.topic);
                 assert!(ids.iter().all(|id| stored_ids.contains(id)));
             }
         }

@@ -1,12 +1,12 @@
-//! A home that is silent, stops or omits events.
+//! A primary replica that is silent, stops or omits events.
 
-use hoska_wire::frame::Holder;
+use hoska_wire::frame::Replica;
 
 use crate::cluster::Cluster;
 use crate::device::build_comparison;
 
 #[test]
-fn silent_home_delays_nothing_and_causes_no_resync() {
+fn silent_primary_delays_nothing_and_causes_no_resync() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let [silent, _, _, edge] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
@@ -30,7 +30,7 @@ fn silent_home_delays_nothing_and_causes_no_resync() {
 }
 
 #[test]
-fn publish_is_not_refused_while_one_of_two_homes_fetches_its_key() {
+fn publish_is_not_refused_while_one_of_two_primaries_fetches_its_key() {
     let mut cluster = Cluster::start(3);
     let mut group = cluster.create_group(1);
     cluster.kill_relay(2);
@@ -47,23 +47,23 @@ fn publish_is_not_refused_while_one_of_two_homes_fetches_its_key() {
 }
 
 #[test]
-fn query_to_a_silent_home_is_answered_by_another() {
+fn query_to_a_silent_primary_is_answered_by_another() {
     let mut cluster = Cluster::start(4);
     let topic = cluster.create_group(1).topic;
     let [first, second, third, edge] = cluster.rank_relays(topic)[..] else { unreachable!() };
-    [first, second].into_iter().for_each(|home| cluster.nodes[home].is_paused = true);
+    [first, second].into_iter().for_each(|primary| cluster.nodes[primary].is_paused = true);
     let devices = [edge; 3].map(|edge| cluster.connect_device(edge));
     for device in &devices {
-        cluster.devices[*device].send_query(topic, Holder::Any, build_comparison(&[]));
+        cluster.devices[*device].send_query(topic, Replica::Any, build_comparison(&[]));
     }
     cluster.run_seconds(1);
     for device in devices {
-        assert_eq!(cluster.devices[device].outcomes[0].holder, Some(cluster.get_id(third)));
+        assert_eq!(cluster.devices[device].outcomes[0].replica, Some(cluster.get_id(third)));
     }
 }
 
 #[test]
-fn event_that_one_home_omits_and_only_one_other_has_is_delivered_and_replicated() {
+fn event_that_one_primary_omits_and_only_one_other_has_is_delivered_and_replicated() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
     let [dishonest, honest, missed, edge, publishing_edge] = cluster.rank_relays(group.topic)[..]
@@ -83,7 +83,7 @@ fn event_that_one_home_omits_and_only_one_other_has_is_delivered_and_replicated(
 }
 
 #[test]
-fn failure_of_a_home_causes_a_resync_only_if_another_lacks_an_event() {
+fn failure_of_a_primary_causes_a_resync_only_if_another_lacks_an_event() {
     for is_omitted in [false, true] {
         let mut cluster = Cluster::start(4);
         let group = cluster.create_group(1);
@@ -105,22 +105,22 @@ fn failure_of_a_home_causes_a_resync_only_if_another_lacks_an_event() {
 }
 
 #[test]
-fn answers_are_incomplete_while_two_running_homes_have_no_link() {
+fn answers_are_incomplete_while_two_running_primaries_have_no_link() {
     let mut cluster = Cluster::start(4);
     let topic = cluster.create_group(1).topic;
     let [left, bridge, right, edge] = cluster.rank_relays(topic)[..] else { unreachable!() };
-    let compare = |cluster: &mut Cluster, holder| {
-        let outcome = cluster.run_query(edge, topic, holder, build_comparison(&[]));
-        (outcome.holder.unwrap(), outcome.is_complete)
+    let compare = |cluster: &mut Cluster, replica| {
+        let outcome = cluster.run_query(edge, topic, replica, build_comparison(&[]));
+        (outcome.replica.unwrap(), outcome.is_complete)
     };
     let [left_id, bridge_id, right_id] = [left, bridge, right].map(|index| cluster.get_id(index));
     cluster.cuts.extend([(left, right), (right, left)]);
     cluster.run_seconds(3);
-    assert_eq!(compare(&mut cluster, Holder::Exactly(bridge_id)), (bridge_id, false));
-    assert_eq!(compare(&mut cluster, Holder::Except(left_id)), (right_id, false));
-    assert_eq!(compare(&mut cluster, Holder::Except(right_id)), (left_id, false));
+    assert_eq!(compare(&mut cluster, Replica::Exactly(bridge_id)), (bridge_id, false));
+    assert_eq!(compare(&mut cluster, Replica::Except(left_id)), (right_id, false));
+    assert_eq!(compare(&mut cluster, Replica::Except(right_id)), (left_id, false));
 
     cluster.kill_relay(right);
     cluster.run_seconds(3);
-    assert_eq!(compare(&mut cluster, Holder::Except(left_id)), (bridge_id, true));
+    assert_eq!(compare(&mut cluster, Replica::Except(left_id)), (bridge_id, true));
 }

@@ -1,7 +1,7 @@
 //! One client, with or without a credential, cannot take what the others need.
 
 use hoska_relay::Limits;
-use hoska_wire::frame::{DeviceFrame, Holder, Refusal, Subscription, SubscriptionMode};
+use hoska_wire::frame::{DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode};
 use hoska_wire::{Class, Topic};
 
 use crate::cluster::{Cluster, DeviceIndex};
@@ -55,13 +55,13 @@ fn unread_answers_of_one_credential_leave_memory_for_the_queries_of_another() {
         for _ in 0..70 {
             cluster.devices[device].send_query(
                 group.topic,
-                Holder::Any,
+                Replica::Any,
                 build_read(Class::Message),
             );
         }
         cluster.run_steps(1);
     }
-    let outcome = cluster.run_query(0, group.topic, Holder::Any, build_read(Class::Message));
+    let outcome = cluster.run_query(0, group.topic, Replica::Any, build_read(Class::Message));
     assert!(outcome.answer.is_some(), "{outcome:?}");
 }
 

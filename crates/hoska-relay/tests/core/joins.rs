@@ -1,7 +1,7 @@
 //! Many devices read the start of a new group through one edge.
 
 use hoska_wire::Class;
-use hoska_wire::frame::Holder;
+use hoska_wire::frame::Replica;
 use hoska_wire::query::{Answer, Query};
 
 use crate::cluster::{Cluster, DeviceIndex, RelayIndex};
@@ -11,7 +11,8 @@ use crate::support::Group;
 const MAX_BYTES: u32 = 2000;
 const DEVICE_COUNT: usize = 30;
 
-/// Returns a cluster that has saved a group, and its relays: the homes, then one that is none.
+/// Returns a cluster that has saved a group, and its relays: the primary replicas, then one that is
+/// none.
 fn save_group(create_length: usize) -> (Cluster, Group, Vec<RelayIndex>) {
     let (mut cluster, group) = (Cluster::start(4), Group::with_ciphertext(&vec![7; create_length]));
     let relays = cluster.rank_relays(group.topic);
@@ -24,12 +25,13 @@ fn start_read(
     cluster: &mut Cluster,
     group: &Group,
     edge: RelayIndex,
-    holder: RelayIndex,
+    replica: RelayIndex,
 ) -> DeviceIndex {
-    let (device, holder) = (cluster.connect_device(edge), Holder::Exactly(cluster.get_id(holder)));
+    let (device, replica) =
+        (cluster.connect_device(edge), Replica::Exactly(cluster.get_id(replica)));
     let range = build_full_range(Class::Control);
     let query = Query::Read { range, skip: 0, end: None, max_bytes: MAX_BYTES };
-    cluster.devices[device].send_query(group.topic, holder, query);
+    cluster.devices[device].send_query(group.topic, replica, query);
     device
 }
 
@@ -45,10 +47,11 @@ fn count_read_events(cluster: &mut Cluster, group: &Group, device: DeviceIndex) 
 fn create_event_crosses_each_link_once_for_concurrent_reads_and_never_for_later_ones() {
     for create_length in [12_000, 50_000] {
         let (mut cluster, group, relays) = save_group(create_length);
-        for (holders, expected_count) in [(&relays[..2], 2), (&relays[2..3], 0)] {
+        for (replicas, expected_count) in [(&relays[..2], 2), (&relays[2..3], 0)] {
             let link_bytes = cluster.link_bytes;
-            let holders = holders.iter().cycle().take(DEVICE_COUNT);
-            let devices = holders.map(|home| start_read(&mut cluster, &group, relays[3], *home));
+            let replicas = replicas.iter().cycle().take(DEVICE_COUNT);
+            let devices =
+                replicas.map(|primary| start_read(&mut cluster, &group, relays[3], *primary));
             for device in Vec::from_iter(devices) {
                 assert_eq!(count_read_events(&mut cluster, &group, device), 1);
             }
@@ -70,7 +73,7 @@ fn short_create_event_shares_its_page_and_readers_do_not_wait_for_each_other_in_
 }
 
 #[test]
-fn read_at_a_stalled_home_delays_no_read_at_another() {
+fn read_at_a_stalled_primary_delays_no_read_at_another() {
     let (mut cluster, group, relays) = save_group(12_000);
     cluster.nodes[relays[0]].is_backlog_paused = true;
     let stalled = [0; 2].map(|_| start_read(&mut cluster, &group, relays[3], relays[0]));

@@ -1,6 +1,6 @@
 //! A slow link or uplink carries no work that has expired or is redundant.
 
-use hoska_wire::frame::{DeviceFrame, Holder, Refusal, Subscription, SubscriptionMode};
+use hoska_wire::frame::{DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Digest};
 
@@ -31,14 +31,14 @@ fn control_events_do_not_accumulate_on_a_blocked_link() {
 fn unsent_page_is_refused_as_overloaded_and_a_comparison_is_still_answered() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
-    let (holder, device) = (Holder::Exactly(cluster.get_id(1)), cluster.connect_device(0));
+    let (replica, device) = (Replica::Exactly(cluster.get_id(1)), cluster.connect_device(0));
     let range = build_full_range(Class::Control);
     cluster.nodes[1].is_backlog_paused = true;
     let query = Query::Read { range, skip: 0, end: None, max_bytes: u32::MAX };
-    let read = cluster.devices[device].send_query(group.topic, holder, query);
+    let read = cluster.devices[device].send_query(group.topic, replica, query);
     cluster.run_seconds(2);
     let query = Query::Compare(vec![(range, Digest::default().to_fingerprint())]);
-    let comparison = cluster.devices[device].send_query(group.topic, holder, query);
+    let comparison = cluster.devices[device].send_query(group.topic, replica, query);
     assert!(cluster.wait_for_outcome(device, comparison).answer.is_some());
     let refusal = &cluster.wait_for_outcome(device, read).refusal;
     assert!(matches!(refusal, Some(Refusal::Overloaded { .. })), "{refusal:?}");
@@ -51,7 +51,7 @@ fn demoted_edge_refuses_the_pages_that_it_has_not_sent() {
     let device = cluster.connect_subscriber(0, group.topic);
     cluster.nodes[0].is_backlog_paused = true;
     let query = build_read(Class::Control);
-    let read = cluster.devices[device].send_query(group.topic, Holder::Any, query);
+    let read = cluster.devices[device].send_query(group.topic, Replica::Any, query);
     cluster.run_seconds(1);
     let subscriptions = vec![Subscription { handle: 0, topic: group.topic, wrap_hint: WRAP_HINT }];
     cluster.devices[device]
@@ -66,7 +66,8 @@ fn comparisons_wait_for_a_full_uplink_and_heartbeats_do_not() {
     let (group, device) = (cluster.create_group(1), cluster.connect_device(0));
     cluster.run_steps(5);
     cluster.nodes[0].relay.as_mut().unwrap().set_uplink_full(true);
-    let query = cluster.devices[device].send_query(group.topic, Holder::Any, build_comparison(&[]));
+    let query =
+        cluster.devices[device].send_query(group.topic, Replica::Any, build_comparison(&[]));
     cluster.devices[device]
         .send_frame(&DeviceFrame::Heartbeat { interval_ms: 800, idle_interval_ms: 800 });
     cluster.run_seconds(1);
@@ -99,12 +100,12 @@ fn full_uplink_keeps_its_links_and_refuses_publishes_without_storing_them() {
 }
 
 #[test]
-fn stand_in_does_not_deliver_the_create_event_that_it_copies() {
+fn fallback_replica_does_not_deliver_the_create_event_that_it_copies() {
     let mut cluster = Cluster::start(4);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
     let device = cluster.connect_subscriber(ranking[3], group.topic);
-    ranking[..2].iter().for_each(|&home| cluster.kill_relay(home));
+    ranking[..2].iter().for_each(|&primary| cluster.kill_relay(primary));
     let message = [group.create_message()];
     cluster.publish_events(ranking[3], &message);
     cluster.run_seconds(3);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_relay::storage::{MemoryStorage, Storage};
-use hoska_wire::frame::{Holder, SubscriptionMode};
+use hoska_wire::frame::{Replica, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Digest, Envelope, EventId};
 use rand::rngs::StdRng;
@@ -144,14 +144,14 @@ impl Scenario {
             );
         }
         for (group, events) in self.groups.iter().zip(&self.events) {
-            for home in self.cluster.rank_relays(group.topic).into_iter().take(3) {
-                let stored_ids = self.cluster.read_stored_ids(home, group.topic);
+            for primary in self.cluster.rank_relays(group.topic).into_iter().take(3) {
+                let stored_ids = self.cluster.read_stored_ids(primary, group.topic);
                 for event in events.iter().filter(|event| saved_ids.contains(&event.id())) {
                     let mut needed_ids = event.header().iter_dependencies().chain([event.id()]);
                     let is_stored = needed_ids.all(|id| stored_ids.contains(&id));
                     assert!(
                         is_stored,
-                        "seed {seed}: home {home} lacks {} or a dependency",
+                        "seed {seed}: home {primary} lacks {} or a dependency",
                         event.id()
                     );
                 }
@@ -161,7 +161,7 @@ impl Scenario {
 }
 
 #[test]
-fn saved_events_reach_every_home_and_subscriber_within_ten_seconds_of_healing() {
+fn saved_events_reach_every_primary_and_subscriber_within_ten_seconds_of_healing() {
     let seeds = std::env::var("HOSKA_RELAY_SEEDS").unwrap_or("0..10".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(REGRESSION_SEEDS) {
@@ -216,7 +216,7 @@ fn mutated_requests_never_stop_a_relay() {
             0 => _ = device.send_publish(&[group.rotate_key()]),
             1 => _ = device.send_publish(&group.create_messages(2)),
             2 => device.subscribe_to_topic(group.topic, SubscriptionMode::Audit),
-            choice => _ = device.send_query(group.topic, Holder::Any, queries[choice - 3].clone()),
+            choice => _ = device.send_query(group.topic, Replica::Any, queries[choice - 3].clone()),
         }
         let mutated_index = rng.random_range(start..device.output.len().min(start + 120));
         device.output[mutated_index] = rng.random();

@@ -2,7 +2,7 @@
 
 use hoska_relay::storage::{MemoryStorage, Storage};
 use hoska_wire::Class;
-use hoska_wire::frame::Holder;
+use hoska_wire::frame::Replica;
 use hoska_wire::query::{Answer, Difference, Query};
 
 use crate::cluster::Cluster;
@@ -24,9 +24,9 @@ fn relay_with_an_old_or_empty_disk_is_incomplete_until_it_has_caught_up() {
         }
         let subscriber = cluster.connect_subscriber(1, group.topic);
         cluster.restart_with_storage(0, backup);
-        let (device, holder) = (cluster.connect_device(0), Holder::Exactly(cluster.get_id(0)));
+        let (device, replica) = (cluster.connect_device(0), Replica::Exactly(cluster.get_id(0)));
         for _ in 0..200 {
-            cluster.devices[device].send_query(group.topic, holder, build_comparison(&messages));
+            cluster.devices[device].send_query(group.topic, replica, build_comparison(&messages));
             cluster.run_steps(1);
         }
         let answered =
@@ -85,7 +85,7 @@ fn corrupt_records_are_replaced_from_peers_whether_or_not_they_are_read() {
         (cluster.read_stored_ids(0, group.topic), cluster.nodes[0].storage.get_log_length());
     [0, 1].into_iter().for_each(|index| cluster.nodes[index].storage.corrupt_log(log_length - 1));
     let query = build_read(Class::Message);
-    let outcome = cluster.run_query(0, group.topic, Holder::Any, query);
+    let outcome = cluster.run_query(0, group.topic, Replica::Any, query);
     let Some(Answer::Read { envelopes, .. }) = &outcome.answer else { panic!("{outcome:?}") };
     assert_eq!((envelopes.expand().unwrap().len(), outcome.is_complete), (9, false));
     cluster.run_seconds(5);
@@ -152,8 +152,8 @@ fn empty_disk_is_not_complete_until_it_has_copied_what_a_peer_could_not_read() {
     cluster.restart_relay(0);
     cluster.run_seconds(3);
     let is_complete = |cluster: &mut Cluster| {
-        let holder = Holder::Exactly(cluster.get_id(1));
-        cluster.run_query(1, group.topic, holder, Query::Compare(Vec::new())).is_complete
+        let replica = Replica::Exactly(cluster.get_id(1));
+        cluster.run_query(1, group.topic, replica, Query::Compare(Vec::new())).is_complete
     };
     assert!(cluster.get_status(1).is_ready, "the operator could not replace the failing disk");
     storage.fail_reads_at(u64::MAX);
@@ -178,11 +178,11 @@ fn full_relay_reads_a_part_of_the_log_again() {
 }
 
 #[test]
-fn damaged_event_is_replaced_from_a_stand_in() {
+fn damaged_event_is_replaced_from_a_fallback_replica() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
     let (ranking, message) = (cluster.rank_relays(group.topic), [group.create_message()]);
-    ranking[1..3].iter().for_each(|&home| cluster.kill_relay(home));
+    ranking[1..3].iter().for_each(|&primary| cluster.kill_relay(primary));
     cluster.run_seconds(2);
     cluster.save_events(ranking[0], &[&group.control_events[..], &message].concat());
     cluster.run_seconds(3);
@@ -204,7 +204,7 @@ fn unreadable_record_hides_no_other_and_returns_when_it_is_readable() {
     (1..3).for_each(|index| cluster.kill_relay(index));
     let list_ids = |cluster: &mut Cluster| {
         let query = Query::List { class: Class::Message, epoch: 1, skip: 0 };
-        cluster.run_query(0, group.topic, Holder::Any, query).answer.clone()
+        cluster.run_query(0, group.topic, Replica::Any, query).answer.clone()
     };
     let ids_with_placeholder = list_ids(&mut cluster);
     storage.fail_reads_at(u64::MAX);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hoska_relay::Limits;
 use hoska_relay::storage::{MemoryStorage, Storage};
-use hoska_wire::frame::Holder;
+use hoska_wire::frame::Replica;
 use hoska_wire::query::{Answer, MAX_LISTED_IDS, Query};
 use hoska_wire::{Class, Envelope, Epoch};
 use rand::rngs::StdRng;
@@ -51,12 +51,15 @@ fn check_stored(cluster: &mut Cluster, relays: &[usize], group: &Group, messages
 }
 
 fn list_expired(cluster: &mut Cluster, relay: usize, group: &Group) -> (Epoch, Vec<(Epoch, u32)>) {
-    let holder = Holder::Exactly(cluster.get_id(relay));
-    let outcome = cluster.run_query(relay, group.topic, holder, Query::ListExpired { first: 0 });
+    let replica = Replica::Exactly(cluster.get_id(relay));
+    let outcome = cluster.run_query(relay, group.topic, replica, Query::ListExpired { first: 0 });
     let Answer::ListExpired(epochs) = outcome.answer.clone().unwrap() else {
         panic!("expected Answer::ListExpired")
     };
-    (outcome.horizon, epochs.iter().map(|entry| (entry.epoch, entry.message_count)).collect())
+    (
+        outcome.retention_watermark,
+        epochs.iter().map(|entry| (entry.epoch, entry.message_count)).collect(),
+    )
 }
 
 #[test]
@@ -161,7 +164,7 @@ fn retention_continues_after_the_removal_of_a_lost_relay() {
 }
 
 #[test]
-fn homes_that_were_away_copy_an_expired_file_that_was_uploaded_again() {
+fn primaries_that_were_away_copy_an_expired_file_that_was_uploaded_again() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
@@ -209,7 +212,7 @@ fn remove_tombstones(storage: &MemoryStorage) {
 }
 
 #[test]
-fn epoch_that_some_homes_have_deleted_before_an_upgrade_expires_with_the_last_copy() {
+fn epoch_that_some_primaries_have_deleted_before_an_upgrade_expires_with_the_last_copy() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
@@ -314,7 +317,7 @@ fn late_message_of_an_expired_epoch_is_replicated_and_kept_for_the_period() {
 }
 
 #[test]
-fn home_that_was_down_for_most_of_the_period_copies_a_late_message() {
+fn primary_that_was_down_for_most_of_the_period_copies_a_late_message() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
@@ -332,7 +335,7 @@ fn home_that_was_down_for_most_of_the_period_copies_a_late_message() {
 }
 
 #[test]
-fn homes_do_not_copy_expired_events_back_from_one_that_deletes_later() {
+fn primaries_do_not_copy_expired_events_back_from_one_that_deletes_later() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
@@ -348,7 +351,7 @@ fn homes_do_not_copy_expired_events_back_from_one_that_deletes_later() {
 }
 
 #[test]
-fn empty_disk_adopts_the_horizon_of_two_homes_but_not_of_one() {
+fn empty_disk_adopts_the_retention_watermark_of_two_primaries_but_not_of_one() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
@@ -395,7 +398,7 @@ fn tombstones_survive_compactions_and_the_loss_of_every_index() {
         advance_days(&mut cluster, 32);
     }
     let query = Query::ListExpired { first: 0 };
-    let expected = cluster.run_query(0, group.topic, Holder::Any, query.clone()).answer.clone();
+    let expected = cluster.run_query(0, group.topic, Replica::Any, query.clone()).answer.clone();
     for is_copied in [false, true] {
         for relay in (0..3).filter(|_| is_copied) {
             cluster.restart_with_storage(relay, MemoryStorage::default());
@@ -406,7 +409,7 @@ fn tombstones_survive_compactions_and_the_loss_of_every_index() {
         (0..3).for_each(|relay| cluster.restart_relay(relay));
         cluster.run_seconds(3);
         assert_eq!(list_expired(&mut cluster, 0, &group), (3, vec![(1, 101), (2, 101)]));
-        assert_eq!(cluster.run_query(0, group.topic, Holder::Any, query.clone()).answer, expected);
+        assert_eq!(cluster.run_query(0, group.topic, Replica::Any, query.clone()).answer, expected);
     }
 }
 
@@ -462,7 +465,7 @@ fn rebuilt_index_signs_for_a_thread_whose_parent_follows_its_reply_in_the_log() 
 }
 
 #[test]
-fn late_message_that_a_sweep_moves_is_offered_to_the_home_that_lacks_it() {
+fn late_message_that_a_sweep_moves_is_offered_to_the_primary_that_lacks_it() {
     let mut cluster = Cluster::start(4);
     let mut group = cluster.create_group(1);
     let (ranking, late) = (cluster.rank_relays(group.topic), [group.create_message()]);
@@ -483,18 +486,18 @@ fn late_message_that_a_sweep_moves_is_offered_to_the_home_that_lacks_it() {
 }
 
 #[test]
-fn stand_in_deletes_its_copies_although_it_never_sees_the_next_key() {
+fn fallback_replica_deletes_its_copies_although_it_never_sees_the_next_key() {
     let mut cluster = Cluster::start(4);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
-    ranking[..2].iter().for_each(|&home| cluster.kill_relay(home));
+    ranking[..2].iter().for_each(|&primary| cluster.kill_relay(primary));
     cluster.save_events(
         ranking[3],
         &[group.control_events.clone(), group.create_messages(10)].concat(),
     );
     assert_eq!(cluster.get_status(ranking[3]).event_count, 12);
-    ranking[..2].iter().for_each(|&home| cluster.restart_relay(home));
+    ranking[..2].iter().for_each(|&primary| cluster.restart_relay(primary));
     cluster.run_seconds(3);
     save_epoch(&mut cluster, &mut group);
     advance_days(&mut cluster, 36);
@@ -516,7 +519,7 @@ fn full_relays_save_again_once_messages_have_expired() {
 }
 
 #[test]
-fn former_homes_keep_the_current_epoch_until_the_new_ones_have_it() {
+fn former_primaries_keep_the_current_epoch_until_the_new_ones_have_it() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
     let group = cluster.create_group(1);
@@ -540,7 +543,8 @@ fn former_homes_keep_the_current_epoch_until_the_new_ones_have_it() {
 fn late_message_survives_the_replacement_of_every_disk() {
     let mut cluster = Cluster::start(3);
     enable_retention(&mut cluster);
-    // More groups than a scan pulls at once, so that both claims of a horizon precede most pulls.
+    // More groups than a scan pulls at once, so that both claims of a retention watermark precede
+    // most pulls.
     let mut groups = Vec::from_iter((0..40).map(|seed| cluster.create_group(seed)));
     let late_messages = Vec::from_iter(groups.iter().map(|group| [group.create_message()]));
     for group in &mut groups {

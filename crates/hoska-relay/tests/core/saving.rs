@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::frame::{Holder, Refusal};
+use hoska_wire::frame::{Refusal, Replica};
 use hoska_wire::query::{Answer, Difference, Query, Range};
 use hoska_wire::{Class, Digest, Envelope, Header, ShortId, WrapHint};
 
@@ -11,15 +11,16 @@ use crate::device::build_full_range;
 use crate::support::{Group, WRAP_HINT, assemble, list_ids};
 
 #[test]
-fn publish_through_any_edge_gets_a_receipt_from_each_home() {
+fn publish_through_any_edge_gets_a_receipt_from_each_primary() {
     let mut cluster = Cluster::start(5);
     let group = cluster.create_group(1);
-    let homes: BTreeSet<usize> = cluster.rank_relays(group.topic)[..3].iter().copied().collect();
+    let primaries: BTreeSet<usize> =
+        cluster.rank_relays(group.topic)[..3].iter().copied().collect();
     for edge in 0..5 {
-        assert_eq!(cluster.save_events(edge, &[group.create_message()]), homes);
+        assert_eq!(cluster.save_events(edge, &[group.create_message()]), primaries);
     }
-    let stand_in = cluster.rank_relays(group.topic)[3];
-    assert_eq!(cluster.get_status(stand_in).event_count, 0);
+    let fallback_replica = cluster.rank_relays(group.topic)[3];
+    assert_eq!(cluster.get_status(fallback_replica).event_count, 0);
 }
 
 #[test]
@@ -172,7 +173,7 @@ fn compare_list_and_fetch_describe_the_same_events() {
     let messages = group.create_messages(10);
     cluster.save_events(0, &messages);
     let mut run_query =
-        |query| cluster.run_query(0, group.topic, Holder::Any, query).answer.clone().unwrap();
+        |query| cluster.run_query(0, group.topic, Replica::Any, query).answer.clone().unwrap();
 
     let fingerprint = list_ids(&messages[..4]).into_iter().sum::<Digest>().to_fingerprint();
     let ranges = vec![(build_full_range(Class::Message), fingerprint)];
@@ -207,12 +208,12 @@ fn compare_list_and_fetch_describe_the_same_events() {
 }
 
 #[test]
-fn query_that_excludes_a_holder_is_answered_by_another() {
+fn query_that_excludes_a_replica_is_answered_by_another() {
     let mut cluster = Cluster::start(3);
-    let (topic, first_holder) = (cluster.create_group(1).topic, cluster.get_id(0));
+    let (topic, first_replica) = (cluster.create_group(1).topic, cluster.get_id(0));
     let outcome =
-        cluster.run_query(0, topic, Holder::Except(first_holder), Query::Compare(Vec::new()));
-    assert!(outcome.is_complete && outcome.holder != Some(first_holder));
+        cluster.run_query(0, topic, Replica::Except(first_replica), Query::Compare(Vec::new()));
+    assert!(outcome.is_complete && outcome.replica != Some(first_replica));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use hoska_device::model::{Membership, Role};
 use hoska_wire::Topic;
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 
 use super::ensure;
 use super::reachability::{Side, list_sides};
@@ -164,14 +164,14 @@ pub fn check_roster(
     Ok(())
 }
 
-/// Returns whether at most one relay is not working, or is a home that lacks `notice`.
+/// Returns whether at most one relay is not working, or is a primary replica that lacks `notice`.
 fn is_reachable(simulation: &Simulation, side: &Side, notice: &Event) -> bool {
     let directory = &simulation.world.operator.directory;
     let ranking = rank_relays(directory, get_partition(&Topic(notice.topic.0)));
     let is_usable = |rank: usize| {
         let mut relays = side.relays.iter().map(|&index| &simulation.world.relays[index]);
         relays.find(|relay| relay.id == ranking[rank]).is_some_and(|relay| {
-            rank >= HOME_COUNT
+            rank >= PRIMARY_COUNT
                 || (!relay.damaged_ids.contains(&notice.id)
                     && contains_event(&relay.read_log(), notice))
         })

@@ -138,7 +138,7 @@ fn check_members(
         // A lookup or an introduction can show the revocation, and neither is an applied event.
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
         Membership::Removed => !is_live || is_reported_removed,
-        // A device that a reset has revived must not act on the view from before its exclusion.
+        // A device that a reset has reactivated must not act on the view from before its exclusion.
         Membership::DevicePending => {
             !is_live
                 || is_awaiting_readmission(history, record, topic)
@@ -180,12 +180,12 @@ fn has_unreachable_exclusion(
     is_stored: &dyn Fn(Id) -> bool,
 ) -> bool {
     let author = record.author;
-    let can_share = |holder: &Record| {
-        let events = &holder.control_events[&topic];
-        match holder.is_cut_off() {
-            false => history.evaluate_view(events).roster.contains(&holder.author),
+    let can_share = |replica: &Record| {
+        let events = &replica.control_events[&topic];
+        match replica.is_cut_off() {
+            false => history.evaluate_view(events).roster.contains(&replica.author),
             true => {
-                holder.author.user == author.user
+                replica.author.user == author.user
                     && events.iter().any(|&id| history.get_view(id).roster.contains(&author))
             }
         }
@@ -195,7 +195,7 @@ fn has_unreachable_exclusion(
         (is_stored(id) || record.feed.iter().any(|entry| entry.event_id.0 == id.0))
             && view.members.contains(&author.user)
             && !view.roster.contains(&author)
-            && !connected.iter().any(|holder| holder.is_applied(id) && can_share(holder))
+            && !connected.iter().any(|replica| replica.is_applied(id) && can_share(replica))
     };
     let unapplied = &history.list_control_events(topic) - &record.control_events[&topic];
     history.was_ever_cut_off(author) && unapplied.iter().any(is_unreachable_exclusion)

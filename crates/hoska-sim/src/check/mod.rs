@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod at_most_once;
 mod convergence;
+pub(crate) mod delivery_deadline;
 pub(crate) mod dependencies;
 pub(crate) mod expectations;
 pub(crate) mod held;
@@ -10,12 +11,11 @@ mod reachability;
 pub(crate) mod refusal;
 pub(crate) mod removal;
 pub(crate) mod saved;
-pub(crate) mod ten_seconds;
 
+pub(crate) use delivery_deadline::DELIVERY_TIMEOUT;
+pub use delivery_deadline::{LateDeliveries, LateDelivery};
 pub(crate) use removal::Seal;
 use serde::{Deserialize, Serialize};
-pub(crate) use ten_seconds::DELIVERY_TIMEOUT;
-pub use ten_seconds::{LateDeliveries, LateDelivery};
 
 use crate::Simulation;
 
@@ -43,7 +43,7 @@ pub enum Promise {
     /// Nobody can decrypt what was sealed after their removal, or a message from before their grant.
     Removal,
     /// A connected device applies an event within ten seconds of its becoming reachable.
-    TenSeconds,
+    DeliveryDeadline,
     /// An operation takes effect, or fails with an explicit error and has no effect.
     Refusal,
     /// The same events give the same members and messages.

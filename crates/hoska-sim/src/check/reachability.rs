@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 
 use crate::Simulation;
 use crate::scenario::Node;

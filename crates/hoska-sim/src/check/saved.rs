@@ -6,7 +6,7 @@ use std::ops::Range;
 use hoska_device::model::Operation;
 use memchr::memmem;
 
-use super::{ensure, ten_seconds};
+use super::{delivery_deadline, ensure};
 use crate::model::{Event, Id};
 use crate::{Promise, Simulation, Violation};
 
@@ -67,7 +67,7 @@ pub fn record_damage(simulation: &mut Simulation, relay: usize, previous_log: &[
             simulation.destroyed_ids.insert(event.id);
         }
     }
-    ten_seconds::record_damage(simulation, relay, &damaged_ids);
+    delivery_deadline::record_damage(simulation, relay, &damaged_ids);
 }
 
 /// Checks that the relays still have every saved event whose copies no fault has destroyed.

@@ -158,8 +158,8 @@ impl History {
     }
 
     /// Lists the events that stay void if the objections of undecided exclusions are ignored. That
-    /// can revive an admin, whose own exclusion is then undecided too. Both lists count unanimous
-    /// ratifications, and the second also each `RatifyMessages`.
+    /// can reactivate an admin, whose own exclusion is then undecided too. Both lists count
+    /// unanimous ratifications, and the second also each `RatifyMessages`.
     fn list_decided_objections(
         &self,
         events: &EventSet,

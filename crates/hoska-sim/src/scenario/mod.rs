@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::str::FromStr;
 
 pub(crate) use generate::Generator;
-pub use generate::{FIRST_MISHAP_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED};
+pub use generate::{FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED};
 use serde::{Deserialize, Serialize};
 pub use shrink::shrink_scenario;
 

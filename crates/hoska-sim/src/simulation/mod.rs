@@ -18,8 +18,8 @@ use hoska_wire::EventId;
 pub(crate) use record::{Record, SendCall};
 pub use summary::Summary;
 
+use crate::check::delivery_deadline::{Deadlines, has_open_deadlines, update_deadlines};
 use crate::check::expectations::{self, Expectations};
-use crate::check::ten_seconds::{Deadlines, has_open_deadlines, update_deadlines};
 use crate::check::{self, Seal};
 use crate::model::{History, Id};
 use crate::scenario::{Setup, Step};
@@ -109,7 +109,7 @@ impl Simulation {
     /// Returns an error if any delivery has been late so far.
     pub fn check_deadlines(&self) -> Result<(), Violation> {
         let Some(deliveries) = self.find_late_deliveries() else { return Ok(()) };
-        let violation = Promise::TenSeconds.report(deliveries.to_string());
+        let violation = Promise::DeliveryDeadline.report(deliveries.to_string());
         Err(Violation { late_deliveries: Some(Box::new(deliveries)), ..violation })
     }
 

@@ -1,7 +1,7 @@
 //! Reads what a device has committed, right after each time that it has run.
 
 use hoska_device::model::{Change, EventId, FeedEntry, MAX_PAGE_LENGTH, OperationState};
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{Committed, Engine, Error};
 
 use super::Simulation;
@@ -61,7 +61,8 @@ impl Simulation {
         result: Result<Committed<T>, Error>,
     ) -> Result<Option<T>, Violation> {
         if self.world.devices[device].pending_crash.is_some() && result.is_ok() {
-            // A read commits due upkeep, which the crash can hit. The next read reports other errors.
+            // A read commits due maintenance, which the crash can hit. The next read reports other
+            // errors.
             _ = self.engine(device).get_status();
         }
         let node = &self.world.devices[device];

@@ -51,7 +51,8 @@ impl Simulation {
         self.world.relays.iter().position(|relay| relay.id == edge)
     }
 
-    /// Returns the relays in the order in which they store a group: homes, then stand-ins.
+    /// Returns the relays in the order in which they store a group: primary replicas, then fallback
+    /// replicas.
     pub fn rank_relays(&self, group: usize) -> Vec<usize> {
         let partition = placement::get_partition(&self.get_group_id(group));
         let ids = placement::rank_relays(&self.world.operator.directory, partition);

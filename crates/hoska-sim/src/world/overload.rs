@@ -32,7 +32,7 @@ impl OverloadLog {
                         .extend(matches!(frame, RelayFrame::Close(_)).then_some(device));
                 }
                 RelayFrame::Skipped(_) => *self.resync_counts.entry(device).or_default() += 1,
-                RelayFrame::Checkpoint { .. } => self.checkpoint_count += 1,
+                RelayFrame::DigestChanged { .. } => self.checkpoint_count += 1,
                 _ => {}
             }
         }

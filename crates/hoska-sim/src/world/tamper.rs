@@ -79,7 +79,7 @@ impl Tamperer<'_> {
             (
                 Some(Misbehavior::Omit),
                 RelayFrame::Broadcast { .. }
-                | RelayFrame::Checkpoint { .. }
+                | RelayFrame::DigestChanged { .. }
                 | RelayFrame::OfferEvent { .. }
                 | RelayFrame::Fragment(_),
             ) => return 0,

@@ -5,9 +5,10 @@
 mod arrival;
 mod backups;
 mod crashes;
+mod fallback_replicas;
 mod keys;
 mod membership;
-mod mishaps;
+mod membership_faults;
 mod orphans;
 mod outdated_contacts;
 mod overload;
@@ -16,5 +17,4 @@ mod relay_faults;
 mod retention;
 mod sealing;
 mod seeds;
-mod stand_ins;
 mod support;

@@ -1,7 +1,7 @@
 //! Concurrent and backdated changes. The final check tries every device's keys on every ciphertext.
 
 use hoska_device::model::OperationState;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, Setup, Step};
 use hoska_wire::Envelope;

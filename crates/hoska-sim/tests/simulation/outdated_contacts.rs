@@ -173,7 +173,7 @@ fn admin_that_granted_offline_rotates_before_sealing_and_does_not_invite_the_rev
 }
 
 #[test]
-fn lookup_at_homes_with_empty_disks_is_repeated_until_the_third_home_returns() {
+fn lookup_at_primaries_with_empty_disks_is_repeated_until_the_third_primary_returns() {
     let mut run = start_run_with(&Setup { relay_count: 3, ..Setup::default() });
     run.remove(CREATOR, LAPTOP);
     run.wait(1000);

@@ -73,10 +73,10 @@ fn edge_that_answers_heartbeats_and_drops_publishes_is_bypassed() {
 }
 
 #[test]
-fn publisher_that_alone_cannot_reach_the_homes_is_saved_and_delivered() {
+fn publisher_that_alone_cannot_reach_the_primaries_is_saved_and_delivered() {
     let mut run = Run::start(2, 2);
-    let homes = run.rank_relays(0)[..3].iter().map(|&relay| Relay(relay)).collect();
-    run.apply(Step::CutLinks(Device(0), homes));
+    let primaries = run.rank_relays(0)[..3].iter().map(|&relay| Relay(relay)).collect();
+    run.apply(Step::CutLinks(Device(0), primaries));
     let message = run.send(0);
     run.wait_until(|run| {
         run.get_operation_state(message) == OperationState::Saved && run.is_applied(1, message)
@@ -85,18 +85,18 @@ fn publisher_that_alone_cannot_reach_the_homes_is_saved_and_delivered() {
 }
 
 #[test]
-fn event_that_one_home_omits_and_only_one_other_has_is_delivered() {
+fn event_that_one_primary_omits_and_only_one_other_has_is_delivered() {
     let mut run = start_with_untrusted(|run| run.rank_relays(0)[0]);
-    let homes = run.rank_relays(0);
+    let primaries = run.rank_relays(0);
     run.set_offline(&[1], true);
     run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard)));
-    run.apply(Step::Crash(Relay(homes[1]), CrashKind::Kill));
-    run.apply(Step::Crash(Relay(homes[3]), CrashKind::Kill));
+    run.apply(Step::Crash(Relay(primaries[1]), CrashKind::Kill));
+    run.apply(Step::Crash(Relay(primaries[3]), CrashKind::Kill));
     let message = run.send(0);
     run.wait_until(|run| run.get_operation_state(message) == OperationState::Saved);
     run.apply(Step::Destroy(0));
     run.apply(Step::Destroy(2));
-    assert_eq!(homes.iter().filter(|&&relay| run.is_stored(message, relay)).count(), 1);
+    assert_eq!(primaries.iter().filter(|&&relay| run.is_stored(message, relay)).count(), 1);
 
     run.set_offline(&[1], false);
     run.wait_until(|run| run.is_applied(1, message));
@@ -153,7 +153,7 @@ fn saved_message_outlives_its_sender_and_all_but_one_of_its_relays() {
         }
         run.finish();
         assert_eq!(run.list_shown(1), [message]);
-        assert!(run.rank_relays(0)[..3].iter().all(|&home| run.is_stored(message, home)));
+        assert!(run.rank_relays(0)[..3].iter().all(|&primary| run.is_stored(message, primary)));
     }
 }
 
@@ -200,22 +200,22 @@ fn device_that_was_offline_through_the_replacement_of_all_but_one_relay_finds_it
 }
 
 #[test]
-fn member_uploads_a_message_before_the_only_home_that_has_it_fails() {
+fn member_uploads_a_message_before_the_only_primary_that_has_it_fails() {
     for seed in 0..8 {
         let mut setup = Setup { seed, relay_count: 6, ..Setup::default() };
-        let homes = Run::start_with(&setup, 2, 2).rank_relays(0);
-        setup.untrusted_relay = Some(homes[1]);
+        let primaries = Run::start_with(&setup, 2, 2).rank_relays(0);
+        setup.untrusted_relay = Some(primaries[1]);
         let mut run = Run::start_with(&setup, 2, 2);
         run.set_offline(&[1], true);
         run.apply(Step::SetMisbehavior(Some(Misbehavior::Discard)));
-        run.apply(Step::CutLinks(Relay(homes[2]), (0..6).map(Relay).collect()));
+        run.apply(Step::CutLinks(Relay(primaries[2]), (0..6).map(Relay).collect()));
         let message = run.send(0);
         run.wait(1000);
-        run.apply(Step::ResetConnections(Relay(homes[2])));
-        run.apply(Step::CutLinks(Relay(homes[2]), [Relay(homes[0])].into()));
+        run.apply(Step::ResetConnections(Relay(primaries[2])));
+        run.apply(Step::CutLinks(Relay(primaries[2]), [Relay(primaries[0])].into()));
         run.wait(60_000);
-        assert!(run.is_stored(message, homes[2]));
-        run.apply(Step::Pause(Relay(homes[0])));
+        assert!(run.is_stored(message, primaries[2]));
+        run.apply(Step::Pause(Relay(primaries[0])));
         run.set_offline(&[1], false);
         run.wait_until(|run| run.is_applied(1, message));
         run.finish();
@@ -223,7 +223,7 @@ fn member_uploads_a_message_before_the_only_home_that_has_it_fails() {
 }
 
 #[test]
-fn only_home_delivers_a_reply_although_no_member_can_restore_the_key_of_its_parent() {
+fn only_primary_delivers_a_reply_although_no_member_can_restore_the_key_of_its_parent() {
     let mut run = Run::start(3, 1);
     let parent = run.send(0);
     (1..3).for_each(|target| run.grant(0, target));
@@ -240,18 +240,18 @@ fn only_home_delivers_a_reply_although_no_member_can_restore_the_key_of_its_pare
 }
 
 #[test]
-fn stand_ins_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
-    check_joiners_reply_without_homes(&[]);
+fn fallback_replicas_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
+    check_joiners_reply_without_primaries(&[]);
 }
 
 /// Expected failure: the known issue K78.
 #[test]
 #[should_panic(expected = "the reply is not saved")]
-fn stand_ins_save_a_joiners_reply_although_no_other_member_is_connected() {
-    check_joiners_reply_without_homes(&[0, 1]);
+fn fallback_replicas_save_a_joiners_reply_although_no_other_member_is_connected() {
+    check_joiners_reply_without_primaries(&[0, 1]);
 }
 
-fn check_joiners_reply_without_homes(offline_devices: &[usize]) {
+fn check_joiners_reply_without_primaries(offline_devices: &[usize]) {
     let setup = hoska_sim::scenario::Setup { relay_count: 5, ..Default::default() };
     let mut run = Run::start_with(&setup, 3, 2);
     let first = run.send(0);
@@ -264,8 +264,8 @@ fn check_joiners_reply_without_homes(offline_devices: &[usize]) {
         run.set_offline(offline_devices, true);
         run.wait(1000);
     }
-    for home in run.rank_relays(0).into_iter().take(3) {
-        run.apply(Step::Pause(Relay(home)));
+    for primary in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::Pause(Relay(primary)));
     }
     run.wait(10_000);
     let reply = run.reply(2, third);

@@ -8,7 +8,7 @@ use hoska_device::model::OperationState;
 use hoska_sim::Summary;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, LinkProfile, Misbehavior, Node, Setup, Step};
-use hoska_wire::placement::HOME_COUNT;
+use hoska_wire::placement::PRIMARY_COUNT;
 
 use crate::support::Run;
 
@@ -69,14 +69,14 @@ fn test_each_relay_and_check(inject: impl Fn(&mut Run, usize), check: impl Fn(&R
 }
 
 fn assert_three_copies(run: &Run, _: &Summary) {
-    for &home in &run.rank_relays(0)[..HOME_COUNT] {
-        let missing = (0..run.count_messages()).find(|&message| !run.is_stored(message, home));
-        assert_eq!(missing, None, "relay {home}");
+    for &primary in &run.rank_relays(0)[..PRIMARY_COUNT] {
+        let missing = (0..run.count_messages()).find(|&message| !run.is_stored(message, primary));
+        assert_eq!(missing, None, "relay {primary}");
     }
 }
 
-fn list_homes(run: &Run) -> BTreeSet<Node> {
-    run.rank_relays(0).into_iter().take(HOME_COUNT).map(Relay).collect()
+fn list_primaries(run: &Run) -> BTreeSet<Node> {
+    run.rank_relays(0).into_iter().take(PRIMARY_COUNT).map(Relay).collect()
 }
 
 /// Partitions off `relay_count` relays with devices 0 and 1, and returns a message of device 0
@@ -160,12 +160,12 @@ fn all_relays_with_full_disks() {
 }
 
 #[test]
-fn all_homes_that_pause_while_a_device_is_behind() {
+fn all_primaries_that_pause_while_a_device_is_behind() {
     test_each_relay_and_check(
         |run, _| {
             run.set_offline(&[1], true);
             apply_load(run, 2000);
-            list_homes(run).into_iter().for_each(|home| run.apply(Step::Pause(home)));
+            list_primaries(run).into_iter().for_each(|primary| run.apply(Step::Pause(primary)));
             run.set_offline(&[1], false);
         },
         assert_three_copies,
@@ -173,8 +173,8 @@ fn all_homes_that_pause_while_a_device_is_behind() {
 }
 
 #[test]
-fn publisher_that_alone_cannot_reach_the_homes() {
-    test_each_relay(|run, _| run.apply(Step::CutLinks(Device(0), list_homes(run))));
+fn publisher_that_alone_cannot_reach_the_primaries() {
+    test_each_relay(|run, _| run.apply(Step::CutLinks(Device(0), list_primaries(run))));
 }
 
 #[test]
@@ -338,15 +338,15 @@ fn silent_edge_costs_one_failover_and_no_second_download() {
 }
 
 #[test]
-fn silent_home_that_is_no_edge_barely_adds_latency() {
+fn silent_primary_that_is_no_edge_barely_adds_latency() {
     test_each_relay(|run, index| {
-        let home = run.rank_relays(0)[index % HOME_COUNT];
-        run.apply(Step::Crash(Relay(home), CrashKind::Kill));
-        run.apply(Step::Start(Relay(home)));
+        let primary = run.rank_relays(0)[index % PRIMARY_COUNT];
+        run.apply(Step::Crash(Relay(primary), CrashKind::Kill));
+        run.apply(Step::Start(Relay(primary)));
         apply_load(run, 5000);
-        assert!((0..MEMBER_COUNT).all(|device| run.find_edge(device) != Some(home)));
+        assert!((0..MEMBER_COUNT).all(|device| run.find_edge(device) != Some(primary)));
         let usual_latency = measure_max_latency(run);
-        run.apply(Step::Pause(Relay(home)));
+        run.apply(Step::Pause(Relay(primary)));
         let delay = measure_max_latency(run).saturating_sub(usual_latency);
         assert!(delay < Duration::from_millis(50), "{delay:?}");
     });

@@ -50,8 +50,8 @@ fn count_missed(run: &mut Run, device: usize) -> usize {
 #[test]
 fn devices_do_not_upload_expired_messages_even_to_an_empty_relay() {
     let (mut run, expired) = expire_messages();
-    for home in run.rank_relays(0).into_iter().take(3) {
-        run.apply(Step::WipeRelay(home));
+    for primary in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::WipeRelay(primary));
         [0, 1].into_iter().for_each(|device| run.apply(Step::ResetConnections(Device(device))));
         run.wait(15_000);
         assert_eq!(count_stored(&run, &expired), 0);
@@ -203,8 +203,8 @@ fn late_message_that_expires_after_its_epoch_is_counted() {
 #[test]
 fn missed_count_survives_the_replacement_of_every_disk() {
     let (mut run, _) = expire_messages();
-    for home in run.rank_relays(0).into_iter().take(3) {
-        run.apply(Step::WipeRelay(home));
+    for primary in run.rank_relays(0).into_iter().take(3) {
+        run.apply(Step::WipeRelay(primary));
         run.wait(15_000);
     }
     run.set_offline(&[2], false);
@@ -217,7 +217,7 @@ fn import_uploads_a_late_message_that_the_device_has_and_no_relay_has_stored() {
     let (mut run, expired) = expire_messages();
     let reply = run.reply(2, 0);
     let (late, envelopes) = (reply..reply + 1, run.export_missing(2, 1));
-    // Relays deliver the courier's reply, and cannot store it without its parent.
+    // Relays deliver the forwarding device's reply, and cannot store it without its parent.
     run.import(3, &envelopes);
     run.wait(5000);
     assert!(run.is_applied(1, reply) && count_stored(&run, &late) == 0);

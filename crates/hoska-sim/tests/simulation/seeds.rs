@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use hoska_sim::scenario::{
-    FIRST_MISHAP_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
+    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
 };
 use hoska_sim::{Promise, Summary, Verbosity, Violation, run_scenario, run_seed};
 
@@ -23,7 +23,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         (0, 100),
         (FIRST_RELAY_FAULT_SEED, 20),
         (FIRST_OVERLOAD_SEED, 20),
-        (FIRST_MISHAP_SEED, 30),
+        (FIRST_MEMBERSHIP_FAULT_SEED, 30),
     ];
     for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
         let (_, result) = run_seed(seed, Verbosity::Silent);
@@ -64,7 +64,7 @@ fn seeds_whose_cascades_span_many_transactions_keep_every_other_promise() {
         scenario.setup.max_released_count = Some(1);
         // The deadlines are for the product's own limit.
         if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
-            assert_eq!(violation.promise, Promise::TenSeconds, "seed {seed}: {violation}");
+            assert_eq!(violation.promise, Promise::DeliveryDeadline, "seed {seed}: {violation}");
         }
     }
 }

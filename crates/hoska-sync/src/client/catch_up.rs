@@ -7,17 +7,17 @@ use crate::Time;
 use crate::confirmations::get_fallback_timeout;
 use crate::publisher::Repair;
 use crate::reconciler::Report;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use hoska_base::Error;
 
 impl Client {
     /// Call it only when every arrival is committed.
     pub(super) fn advance_catch_up(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
-        self.history.advance(replica, &mut self.links, now)?;
+        self.history.advance(store, &mut self.links, now)?;
         for (topic, ids) in std::mem::take(&mut self.publisher.saved_imports) {
             self.reconciler.record_saved_imports(topic, ids, now);
         }
@@ -27,21 +27,21 @@ impl Client {
             false => self.publisher.is_publishing(topic).then_some(Class::Control),
         };
         let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
-        for report in self.reconciler.advance(replica, sink, find_published_class, now)? {
-            self.handle_report(replica, report, now)?;
+        for report in self.reconciler.advance(store, sink, find_published_class, now)? {
+            self.handle_report(store, report, now)?;
         }
-        if !replica.get_groups_with_drafts().is_empty() {
+        if !store.get_groups_with_drafts().is_empty() {
             self.links.expedite_standby();
         }
         let is_downloading = |topic| self.reconciler.has_differences(topic, Class::Control);
-        self.confirmations.advance(replica, is_downloading, now);
-        self.refresh_awaited_topics(replica, now);
+        self.confirmations.advance(store, is_downloading, now);
+        self.refresh_awaited_topics(store, now);
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
         if is_caught_up && !self.is_caught_up {
             self.links.last_error = None;
             // No round covers a chunk or a parent from before the grant that was saved during the gap.
-            if replica.get_request_delay().is_some() {
-                replica.expedite_requests()?;
+            if store.get_request_delay().is_some() {
+                store.expedite_requests()?;
             }
         }
         self.is_caught_up = is_caught_up;
@@ -50,7 +50,7 @@ impl Client {
 
     fn handle_report(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         report: Report,
         now: Time,
     ) -> Result<(), Error> {
@@ -61,16 +61,16 @@ impl Client {
                 {
                     let timeout = get_fallback_timeout(link.get_bounded_round_trip());
                     let (key, is_confirmed) = ((topic, class), confirmation_time.is_some());
-                    self.confirmations.record_round(replica, key, is_confirmed, timeout, now);
+                    self.confirmations.record_round(store, key, is_confirmed, timeout, now);
                     if class == Class::Control {
                         let (key, timeout) =
                             ((topic, path), timeout + self.estimate_subscription_time(now));
-                        self.freshness.record_round(replica, key, confirmation_time, timeout, now);
-                        self.reconciler.verify_chunk_receipts(replica, topic, path)?;
+                        self.freshness.record_round(store, key, confirmation_time, timeout, now);
+                        self.reconciler.verify_chunk_receipts(store, topic, path)?;
                     }
                 }
                 if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
-                    replica.finish_carrying(topic)?;
+                    store.finish_forwarding(topic)?;
                     self.publisher.imported_topics.remove(&topic);
                 }
             }

@@ -4,14 +4,14 @@ use hoska_wire::directory_transfer::Assembly;
 use hoska_wire::frame::DeviceFrame;
 
 use super::Client;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use hoska_base::Error;
 
 impl Client {
     /// Requests the next page of each newer directory, and adopts those that are complete.
-    pub(super) fn update_directory(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
+    pub(super) fn update_directory(&mut self, store: &mut impl SyncStore) -> Result<(), Error> {
         for (connection, page) in std::mem::take(&mut self.directory_pages) {
-            let (network, Some(link)) = (replica.get_network(), self.links.get_mut(connection))
+            let (network, Some(link)) = (store.get_network(), self.links.get_mut(connection))
             else {
                 continue;
             };
@@ -27,8 +27,8 @@ impl Client {
             }
         }
         while let Some(directory) = self.directories.last() {
-            if replica.update_directory(directory.clone())? {
-                self.links.adopt_directory(replica.get_network());
+            if store.update_directory(directory.clone())? {
+                self.links.adopt_directory(store.get_network());
                 self.reconciler.set_directory(self.links.directory().clone());
                 self.history.invalidate_outages();
             }
@@ -37,10 +37,10 @@ impl Client {
         Ok(())
     }
 
-    pub(super) fn answer_directory_requests(&mut self, replica: &impl Replica) {
+    pub(super) fn answer_directory_requests(&mut self, store: &impl SyncStore) {
         for (connection, first_index) in self.directory_requests.drain(..) {
             if let Some(link) = self.links.get_mut(connection) {
-                let page = replica.get_network().directory.build_remainder(first_index);
+                let page = store.get_network().directory.build_remainder(first_index);
                 link.send(&DeviceFrame::Directory(page));
             }
         }

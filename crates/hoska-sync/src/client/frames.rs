@@ -70,9 +70,14 @@ impl Client {
                 self.reconciler.handle_refusal((connection, request_id), &refusal, now);
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
             }
-            (RelayFrame::Answer { request_id, is_complete, horizon, answer, .. }, _) => {
-                let (key, response) =
-                    ((connection, request_id), Response { is_complete, horizon, answer });
+            (
+                RelayFrame::Answer { request_id, is_complete, retention_watermark, answer, .. },
+                _,
+            ) => {
+                let (key, response) = (
+                    (connection, request_id),
+                    Response { is_complete, retention_watermark, answer },
+                );
                 let mut page = Vec::new();
                 self.publisher.handle_query_response(key, now);
                 self.reconciler.handle_answer(key, response, &mut page, now);
@@ -111,7 +116,7 @@ impl Client {
                     }
                 }
             }
-            (RelayFrame::Checkpoint { handle, versions }, _) => {
+            (RelayFrame::DigestChanged { handle, versions }, _) => {
                 if let Some(topic) = self.subscriptions.find_topic(handle) {
                     self.handle_checkpoint(connection, topic, versions, now);
                 }

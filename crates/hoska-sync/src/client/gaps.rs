@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use hoska_wire::frame::HolderVersion;
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::frame::ReplicaVersion;
+use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::{Class, Envelope, RelayId, Topic};
 
 use super::Client;
 use crate::path::Path;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::streams::Announcement;
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -17,13 +17,13 @@ use hoska_base::Error;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Compares with one holder of each new version. The connections choose different holders, so
+    /// Compares with one replica of each new version. The connections choose different replicas, so
     /// that one which lies cannot mislead both. A lone connection asks two.
     pub(super) fn handle_checkpoint(
         &mut self,
         connection: ConnectionId,
         topic: Topic,
-        versions: Vec<HolderVersion>,
+        versions: Vec<ReplicaVersion>,
         now: Time,
     ) {
         let mut routes = self.links.list_routes(|_| false, now);
@@ -33,26 +33,27 @@ impl Client {
             return;
         };
         let directory = self.links.directory();
-        // A route has every full stand-in that precedes those with space.
-        let max_count = directory.relays.len().max(HOME_COUNT + SAVED_RECEIPT_COUNT);
-        for HolderVersion { version, holders } in versions.into_iter().take(max_count) {
-            let ids = holders.iter().take(max_count).map(|prefix| directory.resolve_prefix(prefix));
+        // A route has every full fallback replica that precedes those with space.
+        let max_count = directory.relays.len().max(PRIMARY_COUNT + SAVED_RECEIPT_COUNT);
+        for ReplicaVersion { version, replicas } in versions.into_iter().take(max_count) {
+            let ids =
+                replicas.iter().take(max_count).map(|prefix| directory.resolve_prefix(prefix));
             // The relay's directory may be newer. The answer to a comparison names the versions again.
-            let Some(mut holders) = Option::<Vec<RelayId>>::from_iter(ids) else {
+            let Some(mut replicas) = Option::<Vec<RelayId>>::from_iter(ids) else {
                 return self.restart_stream(connection, topic);
             };
-            if holders.is_empty() || !session.record_version(topic, version) {
+            if replicas.is_empty() || !session.record_version(topic, version) {
                 continue;
             }
-            // Spreads the devices over the holders.
-            let rotation = (self.holder_rotation + index) % holders.len();
-            holders.rotate_left(rotation);
+            // Spreads the devices over the replicas.
+            let rotation = (self.replica_rotation + index) % replicas.len();
+            replicas.rotate_left(rotation);
             let is_connected = |id: &RelayId| routes.iter().any(|route| route.relay == *id);
-            holders.sort_by_key(|id| (*id != routes[index].relay, is_connected(id)));
-            let count = if routes.len() > 1 || holders[0] == routes[index].relay { 1 } else { 2 };
-            for &holder in holders.iter().take(count) {
-                let path = Path { connection, relay: routes[index].relay, holder };
-                self.reconciler.compare_holder(topic, path);
+            replicas.sort_by_key(|id| (*id != routes[index].relay, is_connected(id)));
+            let count = if routes.len() > 1 || replicas[0] == routes[index].relay { 1 } else { 2 };
+            for &replica in replicas.iter().take(count) {
+                let path = Path { connection, relay: routes[index].relay, replica };
+                self.reconciler.compare_replica(topic, path);
             }
         }
     }
@@ -84,7 +85,7 @@ impl Client {
 
     pub(super) fn check_streams(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
         for (topic, connection) in self.streams.take_incomplete_streams(now) {
@@ -96,7 +97,7 @@ impl Client {
             self.links.get_mut(edge).into_iter().for_each(|edge| edge.expect_frame(now));
         }
         let grace_period = MAX_GRACE_PERIOD.min(self.links.get_delivery_timeout(now) * 3 / 2);
-        for announcement in self.streams.take_missing_events(replica, grace_period, now)? {
+        for announcement in self.streams.take_missing_events(store, grace_period, now)? {
             let Announcement { connection, topic, ids, is_overdue } = announcement;
             if is_overdue {
                 self.reconciler.fetch_announced(topic, connection, ids);

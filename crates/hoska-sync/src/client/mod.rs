@@ -1,4 +1,4 @@
-//! The sync client: connects the links, the sessions, the publisher and the replica.
+//! The sync client: connects the links, the sessions, the publisher and the store.
 
 mod catch_up;
 mod congestion;
@@ -33,7 +33,7 @@ use crate::lookups::Lookups;
 use crate::publisher::Publisher;
 use crate::reconciler::{Reconciler, SYNCED_CLASSES};
 use crate::session::Session;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::streams::Streams;
 use crate::subscriptions::Subscriptions;
 use crate::waits::Waits;
@@ -50,7 +50,7 @@ const MAX_QUERY_COUNT: usize = 128;
 /// Bounds what a slow disk adds to the windows, and so to the latency of live events.
 const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 
-/// Keeps a [`Replica`] synchronized with the relays of its network.
+/// Keeps a [`SyncStore`] synchronized with the relays of its network.
 pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
@@ -74,12 +74,12 @@ pub struct Client {
     arrivals: Vec<Envelope>,
     broadcasts: Vec<(ConnectionId, Topic, Bytes)>,
     directory_pages: Vec<(ConnectionId, DirectoryPage)>,
-    /// Complete directories that the replica has not stored yet.
+    /// Complete directories that the store has not stored yet.
     directories: Vec<SignedDirectory>,
     /// Each with the first revocation that the relay lacks.
     directory_requests: Vec<(ConnectionId, u32)>,
     has_new_interests: bool,
-    /// Connected time that the replica has not been told of.
+    /// Connected time that the store has not been told of.
     unreported_time: Duration,
     request_time: Option<Time>,
     store_retry_time: Option<Time>,
@@ -88,16 +88,15 @@ pub struct Client {
     last_step_time: Option<Time>,
     is_caught_up: bool,
     received_bytes: u64,
-    holder_rotation: usize,
+    replica_rotation: usize,
     rng: StdRng,
 }
 
 impl Client {
     /// Creates a client that connects at its first step. `seed` determines all jitter.
-    pub fn new(replica: &impl Replica, seed: u64) -> Self {
+    pub fn new(store: &impl SyncStore, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let links =
-            Links::new(replica.get_network(), replica.get_inbox(), StdRng::from_rng(&mut rng));
+        let links = Links::new(store.get_network(), store.get_inbox(), StdRng::from_rng(&mut rng));
         let directory = links.directory().clone();
         Self {
             links,
@@ -130,7 +129,7 @@ impl Client {
             last_step_time: None,
             is_caught_up: false,
             received_bytes: 0,
-            holder_rotation: rng.random::<u16>().into(),
+            replica_rotation: rng.random::<u16>().into(),
             rng,
         }
     }
@@ -157,11 +156,11 @@ impl Client {
 
     /// Reports that the process has not run for a while. Its connections may be dead and its
     /// membership stale, so it reconnects and seals nothing until it has caught up.
-    pub fn handle_suspension(&mut self, replica: &mut impl Replica) {
+    pub fn handle_suspension(&mut self, store: &mut impl SyncStore) {
         self.links.close_all();
         (self.edge, self.outage) = (None, None);
-        replica.set_relays_unreachable(self.links.is_offline);
-        self.mark_unsynced(replica);
+        store.set_relays_unreachable(self.links.is_offline);
+        self.mark_unsynced(store);
     }
 
     /// Reports how long the caller has just worked without reading its connections. The windows
@@ -175,7 +174,7 @@ impl Client {
     ///
     /// A store error loses nothing: relays keep what could not be committed, and the client
     /// downloads it again. The error appears in [`Connectivity::last_error`].
-    pub fn step(&mut self, replica: &mut impl Replica, transport: &mut impl Transport, now: Time) {
+    pub fn step(&mut self, store: &mut impl SyncStore, transport: &mut impl Transport, now: Time) {
         let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
         if self.edge.is_some() {
             self.unreported_time += elapsed;
@@ -184,19 +183,19 @@ impl Client {
         self.discard_oversized_pages(now);
         self.relieve_downlink(now);
         self.links.advance(now);
-        self.follow_outage(replica, now);
+        self.follow_outage(store, now);
         let is_receiving = !self.arrivals.is_empty();
         if is_receiving {
             // The link works on the next pages and publishes while this thread commits.
-            self.send_output(replica, transport, now);
+            self.send_output(store, transport, now);
         }
-        if let Err(error) = self.commit_input(replica, now) {
-            self.restart_downloads(replica, &error, now);
+        if let Err(error) = self.commit_input(store, now) {
+            self.restart_downloads(store, &error, now);
         }
-        self.send_output(replica, transport, now);
-        match self.publisher.commit_reports(replica, is_receiving, now) {
+        self.send_output(store, transport, now);
+        match self.publisher.commit_reports(store, is_receiving, now) {
             // Receipts can queue a confirmation, for which no timer would start a step.
-            Ok(true) => self.send_output(replica, transport, now),
+            Ok(true) => self.send_output(store, transport, now),
             Ok(false) => {}
             Err(error) => self.record_store_error(&error),
         }
@@ -246,7 +245,7 @@ impl Client {
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),
-            // The round of an incomplete holder can end while that of another still downloads.
+            // The round of an incomplete replica can end while that of another still downloads.
             is_caught_up: is_connected && self.is_caught_up && backlog_remaining == 0,
             is_low_power: self.links.is_low_power,
             backlog_remaining,
@@ -259,32 +258,32 @@ impl Client {
         }
     }
 
-    fn commit_input(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+    fn commit_input(&mut self, store: &mut impl SyncStore, now: Time) -> Result<(), Error> {
         self.history.update_outages(
-            replica,
+            store,
             &self.links,
             &self.subscriptions,
             self.is_caught_up,
             now,
         )?;
         // A full store must still take the essential arrivals.
-        if let Err(error) = self.report_connected_time(replica, now) {
+        if let Err(error) = self.report_connected_time(store, now) {
             self.record_store_error(&error);
         }
         if !self.arrivals.is_empty() {
             let arrivals = std::mem::take(&mut self.arrivals);
-            self.reconciler.check_pages(replica, now)?;
+            self.reconciler.check_pages(store, now)?;
             self.reconciler.record_arrivals(&arrivals);
-            self.commit_arrivals(replica, arrivals, now)?;
+            self.commit_arrivals(store, arrivals, now)?;
         }
         if self.store_retry_time.is_some() {
             return Ok(());
         }
-        self.update_directory(replica)?;
+        self.update_directory(store)?;
         for (connection, topic, payload) in std::mem::take(&mut self.broadcasts) {
             let is_from_edge = Some(connection) == self.links.edge();
             if !self.history.handle_broadcast(
-                replica,
+                store,
                 &mut self.reconciler,
                 topic,
                 &payload,
@@ -292,30 +291,30 @@ impl Client {
                 now,
             )? {
                 self.gateway.record_broadcast(topic, &payload);
-                replica.handle_broadcast(topic, &payload)?;
+                store.handle_broadcast(topic, &payload)?;
             }
         }
-        self.follow_changes(replica, now)?;
-        self.check_streams(replica, now)?;
-        self.request_missing(replica, now)?;
-        self.advance_catch_up(replica, now)?;
-        self.advance_lookups(replica, now)?;
+        self.follow_changes(store, now)?;
+        self.check_streams(store, now)?;
+        self.request_missing(store, now)?;
+        self.advance_catch_up(store, now)?;
+        self.advance_lookups(store, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.
-        self.follow_changes(replica, now)
+        self.follow_changes(store, now)
     }
 
     /// A full store still takes control and urgent events, so only the messages are downloaded again.
     fn commit_arrivals(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         arrivals: Vec<Envelope>,
         now: Time,
     ) -> Result<(), Error> {
         let Some(error) = self.refused_downloads.commit_essential(
-            replica,
+            store,
             &mut self.reconciler,
             arrivals,
-            Replica::receive,
+            SyncStore::receive,
             now,
         )?
         else {
@@ -328,20 +327,20 @@ impl Client {
         self.reconciler.suspend_messages(now + delay);
         self.subscriptions
             .iter_subscribed()
-            .for_each(|topic| self.confirmations.reset_class(replica, topic, Class::Message));
+            .for_each(|topic| self.confirmations.reset_class(store, topic, Class::Message));
         Ok(())
     }
 
     fn send_output(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         transport: &mut impl Transport,
         now: Time,
     ) {
-        self.follow_roles(replica, now);
-        self.collect_changes(replica);
+        self.follow_roles(store, now);
+        self.collect_changes(store);
         let routes = self.reconciler.routes();
-        if let Err(error) = self.publisher.dispatch(replica, &mut self.links, routes, now) {
+        if let Err(error) = self.publisher.dispatch(store, &mut self.links, routes, now) {
             self.record_store_error(&error);
         }
         self.reconciler
@@ -349,7 +348,7 @@ impl Client {
         let request_delay = self.get_request_delay();
         self.downloads.advance(&mut self.links, request_delay, now);
         self.reconciler.set_stalled_queries(self.downloads.list_stalled_queries());
-        self.answer_directory_requests(replica);
+        self.answer_directory_requests(store);
         self.links.flush(transport, now);
     }
 
@@ -358,17 +357,17 @@ impl Client {
         self.links.local_delay + self.publisher.get_queue_delay()
     }
 
-    fn mark_unsynced(&mut self, replica: &mut impl Replica) {
+    fn mark_unsynced(&mut self, store: &mut impl SyncStore) {
         self.is_caught_up = false;
-        self.freshness.record_gap(replica);
+        self.freshness.record_gap(store);
         self.subscriptions
             .iter_subscribed()
-            .for_each(|topic| self.confirmations.reset_topic(replica, topic));
+            .for_each(|topic| self.confirmations.reset_topic(store, topic));
     }
 
-    fn restart_downloads(&mut self, replica: &mut impl Replica, error: &Error, now: Time) {
+    fn restart_downloads(&mut self, store: &mut impl SyncStore, error: &Error, now: Time) {
         self.record_store_error(error);
-        self.mark_unsynced(replica);
+        self.mark_unsynced(store);
         self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
         self.reconciler.restart_rounds(|_| true, &SYNCED_CLASSES);
     }

@@ -1,7 +1,7 @@
 //! Connects the calls that wait with the lookups and the catch-up.
 
 use super::Client;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::waits::ConnectionState;
 use crate::{Precondition, Time, WaitCallback};
 use hoska_base::Error;
@@ -15,10 +15,10 @@ impl Client {
 
     pub(super) fn advance_lookups(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
-        self.waits.record_outcomes(&self.lookups.advance(replica, &mut self.links, now)?);
+        self.waits.record_outcomes(&self.lookups.advance(store, &mut self.links, now)?);
         Ok(())
     }
 
@@ -34,7 +34,7 @@ impl Client {
         self.waits.advance(state, &mut self.lookups, now);
     }
 
-    /// A saved event may be missing at the one holder with which the edge has compared.
+    /// A saved event may be missing at the one replica with which the edge has compared.
     fn is_audited(&self) -> bool {
         self.links.directory().relays.len() == 1 || self.reconciler.is_cross_checked()
     }

@@ -10,11 +10,11 @@ use rand::RngExt;
 
 use super::Client;
 use crate::reconciler::SYNCED_CLASSES;
-use crate::store::{Replica, Request};
+use crate::store::{Request, SyncStore};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
-/// Bounds the polling rate if the replica has more due requests than it returns at once.
+/// Bounds the polling rate if the store has more due requests than it returns at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The most connected time that a restart can lose, while something is missing.
 const MAX_UNREPORTED_TIME: Duration = Duration::from_mins(5);
@@ -24,52 +24,52 @@ const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
 impl Client {
     pub(super) fn request_missing(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
-        if self.refused_downloads.advance(replica, &mut self.reconciler, now)
-            && replica.get_request_delay().is_some()
-            && let Err(error) = replica.expedite_requests()
+        if self.refused_downloads.advance(store, &mut self.reconciler, now)
+            && store.get_request_delay().is_some()
+            && let Err(error) = store.expedite_requests()
         {
             self.record_store_error(&error);
         }
-        let Some(delay) = get_poll_delay(replica).filter(|_| self.links.edge().is_some()) else {
+        let Some(delay) = get_poll_delay(store).filter(|_| self.links.edge().is_some()) else {
             // Otherwise a backoff that is longer than every connection would never end.
-            if replica.get_request_delay().is_some() && !self.unreported_time.is_zero() {
-                replica.poll_requests(self.unreported_time)?;
+            if store.get_request_delay().is_some() && !self.unreported_time.is_zero() {
+                store.poll_requests(self.unreported_time)?;
             }
             (self.unreported_time, self.request_time) = (Duration::ZERO, None);
             return Ok(());
         };
         if self.unreported_time >= delay {
-            self.poll_requests(replica, now)?;
+            self.poll_requests(store, now)?;
         }
-        let delay = get_poll_delay(replica);
+        let delay = get_poll_delay(store);
         self.request_time = delay.map(|delay| now + delay.saturating_sub(self.unreported_time));
         Ok(())
     }
 
-    /// Brings the replica's clock up to date before an arrival or a group's work starts a delay, which
-    /// the time that has already passed would otherwise end.
+    /// Brings the store's clock up to date before an arrival or a group's work starts a delay,
+    /// which the time that has already passed would otherwise end.
     pub(super) fn report_connected_time(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
-        let has_work = !self.arrivals.is_empty() || !replica.get_groups_with_drafts().is_empty();
+        let has_work = !self.arrivals.is_empty() || !store.get_groups_with_drafts().is_empty();
         if has_work
             && self.request_time.is_some()
             && self.unreported_time > MAX_CLOCK_LAG
             && self.store_retry_time.is_none()
         {
-            self.poll_requests(replica, now)?;
+            self.poll_requests(store, now)?;
         }
         Ok(())
     }
 
-    fn poll_requests(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+    fn poll_requests(&mut self, store: &mut impl SyncStore, now: Time) -> Result<(), Error> {
         let mut topics_lacking_keys = BTreeSet::new();
-        for request in replica.poll_requests(self.unreported_time)? {
+        for request in store.poll_requests(self.unreported_time)? {
             topics_lacking_keys.extend(find_repeated_key_request(&request));
             if !self.is_premature(&request)
                 && let Some(request) = self.remove_unanswered_ids(request)
@@ -80,7 +80,7 @@ impl Client {
         self.unreported_time = Duration::ZERO;
         topics_lacking_keys
             .into_iter()
-            .try_for_each(|topic| self.reconciler.request_wraps(replica, topic))
+            .try_for_each(|topic| self.reconciler.request_wraps(store, topic))
     }
 
     /// Returns whether a running round may still bring the events. After an outage every device
@@ -153,6 +153,6 @@ fn find_repeated_key_request(request: &Request) -> Option<Topic> {
     (request.kind == RequestKind::Keys && request.attempt > 0).then_some(*topic)
 }
 
-fn get_poll_delay(replica: &impl Replica) -> Option<Duration> {
-    replica.get_request_delay().map(|delay| delay.clamp(MIN_REQUEST_INTERVAL, MAX_UNREPORTED_TIME))
+fn get_poll_delay(store: &impl SyncStore) -> Option<Duration> {
+    store.get_request_delay().map(|delay| delay.clamp(MIN_REQUEST_INTERVAL, MAX_UNREPORTED_TIME))
 }

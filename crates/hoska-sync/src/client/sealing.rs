@@ -9,7 +9,7 @@ use super::Client;
 use crate::Time;
 use crate::confirmations::get_fallback_timeout;
 use crate::freshness::LOSSY_ROUND_TRIP_COUNT;
-use crate::store::{MAX_SYNC_AGE, Replica, SyncTime};
+use crate::store::{MAX_SYNC_AGE, SyncStore, SyncTime};
 
 /// How long a running device dials relays before it presumes them unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -26,7 +26,7 @@ pub(super) struct Outage {
     deadline: Time,
     /// Whether a relay has accepted a connection meanwhile, which restarts the timeout.
     is_accepted: bool,
-    /// The replica's clock at the latest step.
+    /// The store's clock at the latest step.
     step_time: SyncTime,
     /// Since when each group has had drafts.
     draft_times: BTreeMap<Topic, Time>,
@@ -39,31 +39,31 @@ fn estimate_handshake_time(accept_delay: Duration) -> Duration {
 
 impl Client {
     /// Call it at each step, before any round starts. An outage lasts until the step after it.
-    pub(super) fn follow_outage(&mut self, replica: &mut impl Replica, now: Time) {
+    pub(super) fn follow_outage(&mut self, store: &mut impl SyncStore, now: Time) {
         let (is_silent, request_time) =
             (self.links.has_outage(now), self.freshness.get_request_time());
-        self.confirmations.set_suspended(replica, is_silent);
+        self.confirmations.set_suspended(store, is_silent);
         if is_silent || self.outage.is_some() {
-            self.freshness.record_gap(replica);
+            self.freshness.record_gap(store);
         }
-        let step_time = replica.read_clock();
+        let step_time = store.read_clock();
         let edge = self.links.edge().and_then(|id| self.links.get(id));
         let round_trip = edge.map(|link| link.get_bounded_round_trip()).unwrap_or_default();
-        if self.freshness.follow_suspension(replica, get_fallback_timeout(round_trip), now) {
+        if self.freshness.follow_suspension(store, get_fallback_timeout(round_trip), now) {
             self.links.restart_attempts();
         }
         // A device that was suspended has not dialed meanwhile.
         let mut outage = self.outage.take().filter(|outage| {
             step_time - outage.step_time < MAX_SYNC_AGE
-                && replica.get_resume_time() <= outage.step_time
+                && store.get_resume_time() <= outage.step_time
         });
         if is_silent && !self.links.is_offline {
-            replica.monitor_suspensions();
+            store.monitor_suspensions();
         }
-        for topic in replica.take_groups_to_redial() {
+        for topic in store.take_groups_to_redial() {
             outage.iter_mut().for_each(|outage| _ = outage.draft_times.remove(&topic));
         }
-        let groups = replica.get_groups_with_drafts();
+        let groups = store.get_groups_with_drafts();
         let find_draft_time = |topic| outage.as_ref()?.draft_times.get(topic).copied();
         if outage.is_some() && groups.iter().any(|topic| find_draft_time(topic).is_none()) {
             self.links.expedite_attempts();
@@ -101,14 +101,14 @@ impl Client {
                 Outage { deadline, is_accepted, step_time, draft_times }
             }
         });
-        replica.set_relays_unreachable(
+        store.set_relays_unreachable(
             self.links.is_offline
                 || self.outage.as_ref().is_some_and(|outage| now >= outage.deadline)
                 || self.freshness.is_unanswered,
         );
         let redials = self.iter_redial_deadlines().filter(|(_, deadline)| now >= *deadline);
         let is_dialing = is_silent && !self.links.is_offline;
-        replica.set_redialed_groups(is_dialing.then(|| redials.map(|(topic, _)| topic).collect()));
+        store.set_redialed_groups(is_dialing.then(|| redials.map(|(topic, _)| topic).collect()));
     }
 
     /// Iterates over the groups with drafts in an outage, each with the time at which the attempts
@@ -132,21 +132,21 @@ impl Client {
         deadlines.chain([outage.deadline]).filter(|time| *time > now).min()
     }
 
-    pub(super) fn refresh_awaited_topics(&mut self, replica: &mut impl Replica, now: Time) {
-        let groups = replica.get_groups_with_drafts().iter().copied();
+    pub(super) fn refresh_awaited_topics(&mut self, store: &mut impl SyncStore, now: Time) {
+        let groups = store.get_groups_with_drafts().iter().copied();
         let mut topics: BTreeSet<Topic> =
             groups.filter(|topic| self.subscriptions.is_subscribed(*topic)).collect();
         if self.outage.is_some() {
             topics.clear();
         } else if !topics.is_empty() {
-            topics.insert(replica.get_inbox());
+            topics.insert(store.get_inbox());
         }
-        self.freshness.advance(replica, &mut self.reconciler, &self.links, &topics, now);
+        self.freshness.advance(store, &mut self.reconciler, &self.links, &topics, now);
         // A batch can be loaded after one step, and be saved before the next.
         let saved_topics = std::mem::take(&mut self.publisher.saved_topics);
         let is_publishing =
             |topic| saved_topics.contains(&topic) || self.publisher.has_active_batch(topic);
-        self.freshness.renew_topics(replica, &mut self.reconciler, is_publishing);
+        self.freshness.renew_topics(store, &mut self.reconciler, is_publishing);
     }
 
     /// Returns how much longer the subscriptions of a new edge may occupy a slow uplink, and so keep

@@ -1,4 +1,4 @@
-//! Keeps the subscriptions in step with the roles of the connections and with the replica's topics.
+//! Keeps the subscriptions in step with the roles of the connections and with the store's topics.
 
 use hoska_wire::Topic;
 use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
@@ -8,7 +8,7 @@ use crate::confirmations::get_fallback_timeout;
 use crate::link::MAX_ROUND_TRIP;
 use crate::reconciler::SYNCED_CLASSES;
 use crate::session::Session;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::subscriptions::InterestChange;
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -18,8 +18,8 @@ use hoska_base::Error;
 const MAX_IMMEDIATE_AUDIT_COUNT: usize = 32;
 
 impl Client {
-    pub(super) fn collect_changes(&mut self, replica: &mut impl Replica) {
-        let changes = replica.take_changes();
+    pub(super) fn collect_changes(&mut self, store: &mut impl SyncStore) {
+        let changes = store.take_changes();
         self.has_new_interests |= changes.has_new_interests;
         if changes.has_unchecked_grants {
             self.lookups.notice_unchecked_grants();
@@ -29,8 +29,8 @@ impl Client {
         }
         for topic in changes.stale_topics {
             self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
-            self.confirmations.reset_topic(replica, topic);
-            self.freshness.reset_topic(replica, topic);
+            self.confirmations.reset_topic(store, topic);
+            self.freshness.reset_topic(store, topic);
             self.is_caught_up = false;
         }
         for topic in changes.imported_topics {
@@ -44,15 +44,15 @@ impl Client {
 
     pub(super) fn follow_changes(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
-        self.follow_roles(replica, now);
-        self.collect_changes(replica);
+        self.follow_roles(store, now);
+        self.collect_changes(store);
         if !self.has_new_interests || self.links.is_offline {
             return Ok(());
         }
-        let changes = self.subscriptions.replace_interests(replica.list_topics()?);
+        let changes = self.subscriptions.replace_interests(store.list_topics()?);
         self.has_new_interests = false;
         self.history.invalidate_outages();
         for (old, new) in &changes {
@@ -61,13 +61,13 @@ impl Client {
             match new {
                 None => self.reconciler.remove_topic(old.topic),
                 Some(new) if new.message_epochs != old.message_epochs => {
-                    self.confirmations.reset_messages(replica, old.topic);
+                    self.confirmations.reset_messages(store, old.topic);
                 }
                 Some(_) => {}
             }
             if !self.subscriptions.is_subscribed(old.topic) {
-                self.confirmations.reset_topic(replica, old.topic);
-                self.freshness.reset_topic(replica, old.topic);
+                self.confirmations.reset_topic(store, old.topic);
+                self.freshness.reset_topic(store, old.topic);
                 self.sessions.values_mut().for_each(|session| session.forget_versions(old.topic));
             }
         }
@@ -79,13 +79,13 @@ impl Client {
     }
 
     /// Subscribes each connection that has a new role, and compares every topic through it.
-    pub(super) fn follow_roles(&mut self, replica: &mut impl Replica, now: Time) {
+    pub(super) fn follow_roles(&mut self, store: &mut impl SyncStore, now: Time) {
         let edge = self.links.edge();
         if edge != std::mem::replace(&mut self.edge, edge) {
             // The promotion of an auditor that has been subscribed all along leaves the device synced.
             if !edge.and_then(|id| self.links.get(id)).is_some_and(|link| link.has_overlapped_edge)
             {
-                self.mark_unsynced(replica);
+                self.mark_unsynced(store);
             }
             (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);
             // A relay that has failed may have lost messages, which only a round shows.
@@ -124,7 +124,7 @@ impl Client {
         if new_connections.is_empty() {
             return;
         }
-        self.freshness.revoke_fallbacks(replica, now);
+        self.freshness.revoke_fallbacks(store, now);
         // The comparisons that drafts wait for precede the other subscriptions, which take seconds on 2G.
         let (preferred, others): (Vec<_>, Vec<_>) =
             self.subscriptions.list_as_changes().into_iter().partition(|(_, new)| {
@@ -133,8 +133,8 @@ impl Client {
         if !preferred.is_empty() {
             self.subscribe_topics(&new_connections, &preferred);
             let sink = &mut (&mut self.links, &self.subscriptions, &mut self.sessions);
-            if let Err(error) = self.reconciler.start_preferred_rounds(replica, sink, now) {
-                self.restart_downloads(replica, &error, now);
+            if let Err(error) = self.reconciler.start_preferred_rounds(store, sink, now) {
+                self.restart_downloads(store, &error, now);
             }
         }
         self.subscribe_topics(&new_connections, &others);

@@ -1,7 +1,7 @@
-//! Catch-up from other members while the edge reaches no home of a group.
+//! Catch-up from other members while the edge reaches no primary replica of a group.
 //!
-//! Stand-ins start empty, and uploading a whole history to them would be too slow. So each member
-//! broadcasts fingerprints of what it has, and a member that has more uploads those epochs.
+//! Fallback replicas start empty, and uploading a whole history to them would be too slow. So each
+//! member broadcasts fingerprints of what it has, and a member that has more uploads those epochs.
 
 mod request;
 
@@ -21,7 +21,7 @@ use crate::Time;
 use crate::link::Phase;
 use crate::links::Links;
 use crate::reconciler::Reconciler;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::subscriptions::Subscriptions;
 use hoska_base::Error;
 
@@ -48,7 +48,7 @@ pub(super) struct History {
     rng: StdRng,
 }
 
-/// A group without a reachable home.
+/// A group without a reachable primary replica.
 struct Outage {
     /// The first epoch that the user is entitled to.
     first_epoch: Epoch,
@@ -97,7 +97,7 @@ impl History {
     /// Call it before committing arrivals, which would hide how far the device is behind.
     pub fn update_outages(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &Links,
         subscriptions: &Subscriptions,
         is_caught_up: bool,
@@ -110,10 +110,9 @@ impl History {
             return Ok(());
         }
         let mut first_epochs = BTreeMap::new();
-        let groups =
-            subscriptions.iter_first_epochs().filter(|entry| entry.0 != replica.get_inbox());
+        let groups = subscriptions.iter_first_epochs().filter(|entry| entry.0 != store.get_inbox());
         for (topic, first_epoch) in groups.filter(|_| !unreachable.is_empty()) {
-            if links.list_homes(topic).iter().all(|home| unreachable.contains(home)) {
+            if links.list_primaries(topic).iter().all(|primary| unreachable.contains(primary)) {
                 first_epochs.insert(topic, first_epoch.unwrap_or(CONTROL_ONLY));
             }
         }
@@ -121,7 +120,7 @@ impl History {
         first_epochs.retain(|topic, _| !self.outages.contains_key(topic));
         for (topic, first_epoch) in first_epochs {
             // Messages under the previous key can be concurrent with a rotation.
-            let digests = replica.list_digests(topic, Class::Message)?;
+            let digests = store.list_digests(topic, Class::Message)?;
             let recent_epoch =
                 digests.iter().nth_back(1).map_or(0, |entry| entry.0).max(first_epoch);
             // Where messages expire, older epochs differ between members permanently.
@@ -150,7 +149,7 @@ impl History {
     /// a history request.
     pub fn handle_broadcast(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         reconciler: &mut Reconciler,
         topic: Topic,
         payload: &[u8],
@@ -159,7 +158,7 @@ impl History {
     ) -> Result<bool, Error> {
         let Some(encoding) = payload.strip_prefix(REQUEST_TAG) else { return Ok(false) };
         let Some(outage) = self.outages.get_mut(&topic) else { return Ok(true) };
-        let digests = sum_classes(replica, topic)?;
+        let digests = sum_classes(store, topic)?;
         // A request through another relay may not reach the members that this device's would.
         if is_from_edge && payload == outage.build_request(&digests) {
             let delay = outage.get_request_interval(now) - MAX_REQUEST_JITTER
@@ -186,7 +185,7 @@ impl History {
     /// Sends the next request if it is due.
     pub fn advance(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &mut Links,
         now: Time,
     ) -> Result<(), Error> {
@@ -195,7 +194,7 @@ impl History {
         if let Some((&topic, outage)) = next
             && now >= outage.request_time.max(self.next_request_time)
         {
-            let payload = outage.build_request(&sum_classes(replica, topic)?);
+            let payload = outage.build_request(&sum_classes(store, topic)?);
             (outage.request_time, self.next_request_time) =
                 (now + outage.get_request_interval(now), now + MIN_REQUEST_GAP);
             links.send(edge, &DeviceFrame::Broadcast { topic, payload });

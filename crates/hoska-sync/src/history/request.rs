@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hoska_wire::{Digest, Epoch, Fingerprint, Topic, codec};
 
 use crate::reconciler::SYNCED_CLASSES;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use hoska_base::Error;
 
 /// Starts the payload of a history request, and that of no other broadcast.
@@ -21,10 +21,10 @@ type Request = Vec<(Epoch, Fingerprint)>;
 /// Each digest covers all of [`SYNCED_CLASSES`].
 pub(super) type Digests = BTreeMap<Epoch, Digest>;
 
-pub(super) fn sum_classes(replica: &mut impl Replica, topic: Topic) -> Result<Digests, Error> {
+pub(super) fn sum_classes(store: &mut impl SyncStore, topic: Topic) -> Result<Digests, Error> {
     let mut sums = Digests::new();
     for class in SYNCED_CLASSES {
-        for (epoch, digest) in replica.list_digests(topic, class)? {
+        for (epoch, digest) in store.list_digests(topic, class)? {
             *sums.entry(epoch).or_default() += digest;
         }
     }

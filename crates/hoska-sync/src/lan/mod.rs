@@ -1,6 +1,6 @@
 //! Direct synchronization between devices, for a LAN without a relay.
 //!
-//! Each side treats the other as a holder and downloads with the queries that it sends to relays.
+//! Each side treats the other as a replica and downloads with the queries that it sends to relays.
 //! A peer is trusted no more than a relay is.
 
 mod frame;
@@ -22,7 +22,7 @@ use self::frame::{MissingEvents, PeerFrame};
 use self::peer::{HEARTBEAT_INTERVAL, Peer};
 use self::routes::Router;
 use crate::backoff::Backoff;
-use crate::store::{PeerReplica, Replica, TopicInterest, TopicMode};
+use crate::store::{PeerStore, SyncStore, TopicInterest, TopicMode};
 use crate::{ConnectionId, Time, Transport};
 
 /// The ALPN name of the protocol between devices.
@@ -130,11 +130,11 @@ impl Peers {
         &mut self,
         connection: ConnectionId,
         identity: PeerIdentity,
-        replica: &impl Replica,
+        store: &impl SyncStore,
     ) {
         if let Some(Connection { address, peer, .. }) = self.connections.get_mut(&connection) {
             let rng = StdRng::from_rng(&mut self.rng);
-            *peer = Some(Peer::new(identity, address.is_some(), replica.get_network(), rng));
+            *peer = Some(Peer::new(identity, address.is_some(), store.get_network(), rng));
         }
     }
 
@@ -182,7 +182,7 @@ impl Peers {
     /// them through relays. Returns whether that needs a step.
     pub fn fetch_for_member(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
         ids: Vec<ShortId>,
     ) -> bool {
@@ -190,7 +190,7 @@ impl Peers {
             return false;
         }
         // The member repeats its request after a store error.
-        let ids = replica.filter_unknown(ids).unwrap_or_default();
+        let ids = store.filter_unknown(ids).unwrap_or_default();
         let has_ids = !ids.is_empty();
         if has_ids {
             self.forward_request(RequestSource::Member, MissingEvents { topic, ids, hop_count: 0 });
@@ -211,21 +211,21 @@ impl Peers {
     /// Commits what has arrived, answers queries, runs the timers and sends what follows.
     pub fn step(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         transport: &mut impl Transport<str>,
         now: Time,
     ) {
         // A device that joins a network usually gains its peers and its uplink together.
         if std::mem::take(&mut self.has_lan_returned) {
-            replica.restart_all_redials();
+            store.restart_all_redials();
         }
         self.start_dials(transport, now);
-        self.follow_revision(replica);
-        self.step_peers(replica, transport, now);
-        self.route_notices(replica, now);
+        self.follow_revision(store);
+        self.step_peers(store, transport, now);
+        self.route_notices(store, now);
         // What this step has committed may concern the other peers, or add a group.
-        if self.forward_requests() | self.follow_revision(replica) {
-            self.step_peers(replica, transport, now);
+        if self.forward_requests() | self.follow_revision(store) {
+            self.step_peers(store, transport, now);
         }
         // Any peer may have a removal, so a topic is as current as with the slowest.
         let mut sync_times = BTreeMap::new();
@@ -234,21 +234,21 @@ impl Peers {
             *earliest = time.min(*earliest);
         }
         // A peer that a queued grant or link admits has none of the group's events to compare.
-        let inbox_time = sync_times.get(&replica.get_inbox()).copied().flatten();
-        for (&topic, inboxes) in replica.get_invitee_inboxes() {
+        let inbox_time = sync_times.get(&store.get_inbox()).copied().flatten();
+        for (&topic, inboxes) in store.get_invitee_inboxes() {
             if self.iter_peers().filter_map(|peer| peer.their_inbox).any(|it| inboxes.contains(&it))
             {
                 sync_times.entry(topic).or_insert(inbox_time);
             }
         }
         let sync_times = sync_times.into_iter().filter_map(|(topic, time)| Some((topic, time?)));
-        replica.set_peer_synced_topics(sync_times.collect());
+        store.set_peer_synced_topics(sync_times.collect());
     }
 
-    fn route_notices(&mut self, replica: &mut impl PeerReplica, now: Time) {
+    fn route_notices(&mut self, store: &mut impl PeerStore, now: Time) {
         let connections = self.connections.iter_mut().filter(|(_, it)| it.is_authorized());
         let peers = connections.filter_map(|(id, it)| Some((*id, it.peer.as_mut()?)));
-        self.router.advance(replica, peers.collect(), now);
+        self.router.advance(store, peers.collect(), now);
     }
 
     /// Sends each request for missing events on a random walk through the peers of its topic, so
@@ -313,13 +313,13 @@ impl Peers {
 
     fn step_peers(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         transport: &mut impl Transport<str>,
         now: Time,
     ) {
         let mut failures = Vec::new();
         for (&id, Connection { timeout, peer, .. }) in &mut self.connections {
-            match peer.as_mut().map(|peer| peer.step(replica, &self.interests, now)) {
+            match peer.as_mut().map(|peer| peer.step(store, &self.interests, now)) {
                 _ if now >= *timeout => failures.push((id, "timed out".to_owned())),
                 Some(Err(error)) => failures.push((id, error.to_string())),
                 Some(Ok(output)) if !output.is_empty() => transport.send(id, &output),
@@ -334,21 +334,21 @@ impl Peers {
         }
     }
 
-    /// Returns whether the replica has changed in a way that peers must learn of.
-    fn follow_revision(&mut self, replica: &mut impl PeerReplica) -> bool {
-        if self.iter_peers().next().is_none() || self.revision == Some(replica.get_revision()) {
+    /// Returns whether the store has changed in a way that peers must learn of.
+    fn follow_revision(&mut self, store: &mut impl PeerStore) -> bool {
+        if self.iter_peers().next().is_none() || self.revision == Some(store.get_revision()) {
             return false;
         }
-        let Ok(mut interests) = replica.list_topics() else { return false };
+        let Ok(mut interests) = store.list_topics() else { return false };
         // A group that the user has left is included, so that the others learn of the leave.
-        interests.retain(|interest| interest.mode != TopicMode::Carried);
+        interests.retain(|interest| interest.mode != TopicMode::Forwarded);
         interests.iter_mut().for_each(|interest| interest.has_imports = false);
         for peer in self.connections.values_mut().filter_map(|connection| connection.peer.as_mut())
         {
             peer.has_new_events = true;
             peer.has_new_topics |= interests != self.interests;
         }
-        (self.interests, self.revision) = (interests, Some(replica.get_revision()));
+        (self.interests, self.revision) = (interests, Some(store.get_revision()));
         true
     }
 

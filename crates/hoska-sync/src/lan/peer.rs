@@ -20,7 +20,7 @@ use crate::arrivals::RefusedDownloads;
 use crate::freshness::read_min_start_time;
 use crate::path::{Path, Route};
 use crate::reconciler::{QuerySink, Reconciler, Report, Response};
-use crate::store::{PeerReplica, SyncTime, TopicInterest, TopicMode};
+use crate::store::{PeerStore, SyncTime, TopicInterest, TopicMode};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
@@ -192,19 +192,19 @@ impl Peer {
     /// Handles the input and returns the output.
     pub fn step(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         interests: &[TopicInterest],
         now: Time,
     ) -> Result<Vec<u8>, PeerError> {
         if self.is_authorized {
-            self.check_revocations(replica.get_network())?;
+            self.check_revocations(store.get_network())?;
         }
         while let Some(payload) = codec::split_frame(&mut self.input)? {
             let frame = codec::decode(&payload)?;
             if let PeerFrame::Packet(_) = frame {
                 self.packet_bytes = self.packet_bytes.saturating_add(payload.len());
             }
-            self.handle_frame(frame, replica.get_network(), now)?;
+            self.handle_frame(frame, store.get_network(), now)?;
         }
         if !self.is_authorized {
             if self.input.len() > MAX_HELLO_LENGTH {
@@ -213,7 +213,7 @@ impl Peer {
             (self.next_heartbeat_time, self.has_new_events) = (now + HEARTBEAT_INTERVAL, false);
             return Ok(std::mem::take(&mut self.output.bytes));
         }
-        let inbox = replica.get_inbox();
+        let inbox = store.get_inbox();
         if std::mem::take(&mut self.has_new_topics) {
             self.match_topics(inbox, interests);
         }
@@ -221,16 +221,16 @@ impl Peer {
             let Some((request_id, topic, query)) = self.queries.pop_front() else { break };
             let is_shared = self.shares_topic(topic);
             let is_served = topic != inbox && (is_shared || self.their_inbox == Some(topic));
-            let answer = if is_served { answer_query(replica, topic, query)? } else { None };
+            let answer = if is_served { answer_query(store, topic, query)? } else { None };
             self.send(&PeerFrame::Answer { request_id, answer });
         }
         for mut request in std::mem::take(&mut self.peer_requests) {
             if self.shares_topic(request.topic) && request.topic != inbox {
-                request.ids = replica.filter_unknown(request.ids)?;
+                request.ids = store.filter_unknown(request.ids)?;
                 self.peer_requests.extend((!request.ids.is_empty()).then_some(request));
             }
         }
-        self.download(replica, now)?;
+        self.download(store, now)?;
         if self.has_new_events && now >= self.next_change_time {
             (self.has_new_events, self.next_change_time) = (false, now + CHANGE_INTERVAL);
             self.send(&PeerFrame::Changed);
@@ -239,7 +239,7 @@ impl Peer {
             (self.next_heartbeat_time, self.packet_bytes) = (now + HEARTBEAT_INTERVAL, 0);
             self.send(&PeerFrame::Heartbeat);
             if std::mem::take(&mut self.may_have_new_wraps) {
-                self.reconciler.repeat_wrap_requests(replica)?;
+                self.reconciler.repeat_wrap_requests(store)?;
             }
         }
         Ok(std::mem::take(&mut self.output.bytes))
@@ -290,7 +290,7 @@ impl Peer {
                 self.queries.push_back((request_id, topic, query));
             }
             PeerFrame::Answer { request_id, answer: Some(answer) } => {
-                let response = Response { is_complete: true, horizon: 0, answer };
+                let response = Response { is_complete: true, retention_watermark: 0, answer };
                 self.reconciler.handle_answer(
                     (CONNECTION, request_id),
                     response,
@@ -353,15 +353,15 @@ impl Peer {
         self.downloaded = downloaded;
     }
 
-    fn download(&mut self, replica: &mut impl PeerReplica, now: Time) -> Result<(), Error> {
+    fn download(&mut self, store: &mut impl PeerStore, now: Time) -> Result<(), Error> {
         if !self.arrivals.is_empty() {
-            self.reconciler.check_pages(replica, now)?;
+            self.reconciler.check_pages(store, now)?;
             let arrivals = std::mem::take(&mut self.arrivals);
             let refusal = self.refused_downloads.commit_essential(
-                replica,
+                store,
                 &mut self.reconciler,
                 arrivals,
-                PeerReplica::receive_from_peer,
+                PeerStore::receive_from_peer,
                 now,
             )?;
             if refusal.is_some() {
@@ -371,15 +371,15 @@ impl Peer {
                 self.requests.expedite(now);
             }
         }
-        self.refused_downloads.advance(replica, &mut self.reconciler, now);
+        self.refused_downloads.advance(store, &mut self.reconciler, now);
         self.own_requests = self.requests.advance(
-            replica,
+            store,
             &mut self.reconciler,
             &mut self.refused_downloads,
             &self.downloaded,
             now,
         )?;
-        let reports = self.reconciler.advance(replica, &mut self.output, |_| None, now)?;
+        let reports = self.reconciler.advance(store, &mut self.output, |_| None, now)?;
         // Each pass starts at the first topic, so an earlier start would never reach the last ones.
         if !self.reconciler.has_due_rounds(now) && std::mem::take(&mut self.has_peer_changed) {
             for TopicInterest { topic, .. } in &self.downloaded {
@@ -393,14 +393,14 @@ impl Peer {
                 self.synced_topics.extend(confirmation_time.map(|time| (topic, time)));
             }
         }
-        self.refresh_awaited_topics(replica, now);
+        self.refresh_awaited_topics(store, now);
         Ok(())
     }
 
     /// Compares the groups with drafts again, and the inbox, once their rounds are old.
-    fn refresh_awaited_topics(&mut self, replica: &mut impl PeerReplica, now: Time) {
-        let min_time = read_min_start_time(replica);
-        let (inbox, groups) = (replica.get_inbox(), replica.get_groups_with_drafts());
+    fn refresh_awaited_topics(&mut self, store: &mut impl PeerStore, now: Time) {
+        let min_time = read_min_start_time(store);
+        let (inbox, groups) = (store.get_inbox(), store.get_groups_with_drafts());
         let subscribed = self.downloaded.iter().filter(|it| it.mode == TopicMode::Subscribed);
         let mut topics = Vec::from_iter(subscribed.map(|interest| interest.topic));
         topics.retain(|topic| groups.contains(topic));

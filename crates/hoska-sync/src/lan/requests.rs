@@ -10,7 +10,7 @@ use super::frame::MissingEvents;
 use crate::Time;
 use crate::arrivals::RefusedDownloads;
 use crate::reconciler::Reconciler;
-use crate::store::{MissingCursor, PeerReplica, TopicInterest};
+use crate::store::{MissingCursor, PeerStore, TopicInterest};
 use hoska_base::Error;
 
 const PAGE_LENGTH: usize = 1024;
@@ -43,20 +43,20 @@ impl Requests {
     /// `interests`.
     pub fn advance(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         reconciler: &mut Reconciler,
         refused_downloads: &mut RefusedDownloads,
         interests: &[TopicInterest],
         now: Time,
     ) -> Result<Vec<MissingEvents>, Error> {
-        if replica.get_request_delay().is_none() {
+        if store.get_request_delay().is_none() {
             *self = Self::default();
             return Ok(Vec::new());
         }
         if now < *self.due_time.get_or_insert(now + PAGE_INTERVAL) {
             return Ok(Vec::new());
         }
-        let events = replica.list_missing_events(&mut self.cursor, PAGE_LENGTH)?;
+        let events = store.list_missing_events(&mut self.cursor, PAGE_LENGTH)?;
         self.due_time = Some(now + PAGE_INTERVAL);
         if events.len() < PAGE_LENGTH {
             *self = Self { cursor: MissingCursor::default(), due_time: Some(now + PASS_INTERVAL) };

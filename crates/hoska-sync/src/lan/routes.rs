@@ -14,7 +14,7 @@ use super::peer::Peer;
 use super::responder::load_page;
 use super::{ConnectionId, MAX_HOP_COUNT};
 use crate::Time;
-use crate::store::{PeerReplica, Presence};
+use crate::store::{PeerStore, Presence};
 use hoska_base::Error;
 
 /// The most inboxes that a device advertises, or accepts from one peer.
@@ -59,16 +59,16 @@ impl Router {
     }
 
     /// Handles the packets of `peers`, and sends the routes and notices that are due.
-    pub fn advance(&mut self, replica: &mut impl PeerReplica, mut peers: Neighbors, now: Time) {
+    pub fn advance(&mut self, store: &mut impl PeerStore, mut peers: Neighbors, now: Time) {
         let has_new_routes = !self.connections.iter().eq(peers.keys())
             || peers.values().any(|peer| peer.has_new_routes);
-        let revision = replica.get_revision();
+        let revision = store.get_revision();
         let has_new_events = std::mem::replace(&mut self.revision, revision) != revision;
         if self.pass_time.take_if(|time| *time <= now).is_some() {
             if has_new_routes {
-                self.update_routes(replica.get_inbox(), &mut peers);
+                self.update_routes(store.get_inbox(), &mut peers);
             }
-            if let Err(error) = self.send_notices(replica, &mut peers, now) {
+            if let Err(error) = self.send_notices(store, &mut peers, now) {
                 tracing::warn!(%error, "loading notices for LAN devices failed and will be retried");
                 self.schedule_pass(now + RECEIPT_TIMEOUT);
             }
@@ -76,7 +76,7 @@ impl Router {
             self.schedule_pass(now + PASS_INTERVAL);
         }
         for packet in Vec::from_iter(peers.values_mut().flat_map(|peer| peer.packets.drain(..))) {
-            self.handle_packet(replica, &mut peers, packet, now);
+            self.handle_packet(store, &mut peers, packet, now);
         }
     }
 
@@ -118,20 +118,20 @@ impl Router {
     /// Sends one batch to each inbox that awaits no receipt.
     fn send_notices(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         peers: &mut Neighbors,
         now: Time,
     ) -> Result<(), Error> {
-        let (source, mut packets) = (replica.get_inbox(), Vec::new());
+        let (source, mut packets) = (store.get_inbox(), Vec::new());
         for (&destination, Delivery { delivered_ids, batch }) in &mut self.deliveries {
             if batch.as_ref().is_some_and(|batch| now < batch.timeout) {
                 continue;
             }
-            let mut ids = replica.list_ids(destination, Class::Control, 0)?;
+            let mut ids = store.list_ids(destination, Class::Control, 0)?;
             ids.retain(|id| !delivered_ids.contains(id));
             *batch = None;
             if !ids.is_empty() {
-                let (envelopes, count) = load_page(replica, destination, &ids, MAX_BATCH_BYTES)?;
+                let (envelopes, count) = load_page(store, destination, &ids, MAX_BATCH_BYTES)?;
                 ids.truncate(count);
                 let number = self.next_batch_number;
                 self.next_batch_number += 1;
@@ -155,12 +155,12 @@ impl Router {
 
     fn handle_packet(
         &mut self,
-        replica: &mut impl PeerReplica,
+        store: &mut impl PeerStore,
         peers: &mut Neighbors,
         packet: Packet,
         now: Time,
     ) {
-        let (Packet { source, destination, hop_count, .. }, inbox) = (&packet, replica.get_inbox());
+        let (Packet { source, destination, hop_count, .. }, inbox) = (&packet, store.get_inbox());
         if *destination != inbox {
             if *hop_count < MAX_HOP_COUNT {
                 self.send_packet(peers, Packet { hop_count: hop_count + 1, ..packet });
@@ -174,7 +174,7 @@ impl Router {
                     envelope.topic() == inbox
                         && matches!(envelope.header().seal, Seal::Inbox { .. })
                 });
-                if let Err(error) = commit_notices(replica, notices.collect()) {
+                if let Err(error) = commit_notices(store, notices.collect()) {
                     return tracing::warn!(%error, "committing notices of a LAN device failed");
                 }
                 let (destination, payload) = (*source, Payload::Receipt { number });
@@ -203,9 +203,9 @@ fn list_changes(old: &BTreeMap<Topic, u8>, new: &BTreeMap<Topic, u8>) -> Vec<(To
 }
 
 /// An import of a known notice would make the device offer its inbox to relays again.
-fn commit_notices(replica: &mut impl PeerReplica, mut notices: Vec<Envelope>) -> Result<(), Error> {
+fn commit_notices(store: &mut impl PeerStore, mut notices: Vec<Envelope>) -> Result<(), Error> {
     let ids = Vec::from_iter(notices.iter().map(Envelope::id));
-    let mut presences = replica.list_presences(&ids)?.into_iter();
+    let mut presences = store.list_presences(&ids)?.into_iter();
     notices.retain(|_| presences.next() == Some(Presence::Absent));
-    if notices.is_empty() { Ok(()) } else { replica.receive_from_peer(notices) }
+    if notices.is_empty() { Ok(()) } else { store.receive_from_peer(notices) }
 }

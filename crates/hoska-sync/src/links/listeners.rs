@@ -27,8 +27,9 @@ const MAX_TRIAL_LISTENER_COUNT: usize = 2;
 /// busy relays. A trial that does not help therefore costs a small share of the backlog's time.
 const HANDSHAKE_WAIT_RATIO: u32 = 4;
 
-/// A home that no connection reaches has usually failed, and is dialed only if that lasts.
-const FAILED_HOME_DELAY: Duration = Duration::from_secs(3);
+/// A primary replica that no connection reaches has usually failed, and is dialed only if that
+/// lasts.
+const FAILED_PRIMARY_DELAY: Duration = Duration::from_secs(3);
 
 /// The reasons for listeners that do not follow from the connections alone.
 pub(super) struct Demand {
@@ -37,11 +38,12 @@ pub(super) struct Demand {
     is_work_waiting: bool,
     /// Each doubles the wait for the next.
     trials: RecentCount,
-    /// The homes that at most one connection reaches. If the edge or the standby is a dishonest
-    /// home of the same topic, it withholds their events from the device and from the third home.
-    cut_homes: BTreeSet<RelayId>,
+    /// The primary replicas that at most one connection reaches. If the edge or the standby is a
+    /// dishonest primary replica of the same topic, it withholds their events from the device and
+    /// from the third primary replica.
+    cut_primaries: BTreeSet<RelayId>,
     /// `None` while the connections reach every relay.
-    pub cut_homes_update_time: Option<Time>,
+    pub cut_primaries_update_time: Option<Time>,
 }
 
 impl Demand {
@@ -50,8 +52,8 @@ impl Demand {
             wait_period: None,
             is_work_waiting: false,
             trials: RecentCount::new(LINGER_TIMEOUT),
-            cut_homes: BTreeSet::new(),
-            cut_homes_update_time: None,
+            cut_primaries: BTreeSet::new(),
+            cut_primaries_update_time: None,
         }
     }
 
@@ -88,21 +90,23 @@ impl Links {
         let relays = BTreeSet::from_iter(self.iter_reported_relays().copied());
         // Connections report a failed relay closer together than the shorter delay.
         let is_reached = relays.iter().any(|relay| self.is_reached(relay, now));
-        let next_time = now + if is_reached { MIN_TIMEOUT } else { FAILED_HOME_DELAY };
-        let update_time = self.demand.cut_homes_update_time.get_or_insert(next_time);
+        let next_time = now + if is_reached { MIN_TIMEOUT } else { FAILED_PRIMARY_DELAY };
+        let update_time = self.demand.cut_primaries_update_time.get_or_insert(next_time);
         *update_time = next_time.min(*update_time);
         if relays.is_empty() {
-            (self.demand.cut_homes, self.demand.cut_homes_update_time) = (relays, None);
+            (self.demand.cut_primaries, self.demand.cut_primaries_update_time) = (relays, None);
         } else if now >= *update_time {
-            let is_connected = |home: &RelayId| {
+            let is_connected = |primary: &RelayId| {
                 self.iter_subscribed()
                     .take(MAIN_CONNECTION_COUNT)
-                    .any(|(_, link)| link.relay == *home)
+                    .any(|(_, link)| link.relay == *primary)
             };
-            let homes = topics.map(|topic| self.list_homes(topic));
-            let homes = homes.filter(|homes| homes.iter().any(is_connected)).flatten();
-            self.demand.cut_homes = homes.filter(|home| relays.contains(home)).collect();
-            self.demand.cut_homes_update_time = Some(next_time);
+            let primaries = topics.map(|topic| self.list_primaries(topic));
+            let primaries =
+                primaries.filter(|primaries| primaries.iter().any(is_connected)).flatten();
+            self.demand.cut_primaries =
+                primaries.filter(|primary| relays.contains(primary)).collect();
+            self.demand.cut_primaries_update_time = Some(next_time);
         }
     }
 
@@ -137,7 +141,7 @@ impl Links {
     pub(super) fn send_trial_query(&mut self, connection: ConnectionId, now: Time) {
         let Some(link) = self.links.get_mut(&connection) else { return };
         link.last_use_time = now;
-        let path = Path { connection, relay: link.relay, holder: link.relay };
+        let path = Path { connection, relay: link.relay, replica: link.relay };
         let query = Query::Fetch { ids: Vec::new(), ancestor_count: 0, max_bytes: 0 };
         self.send_query(path, Topic([0; 32]), WrapHint([0; 4]), query);
     }
@@ -151,7 +155,7 @@ impl Links {
 
     /// Returns whether `relay` may have events that fewer than two connections would hear of.
     pub(super) fn needs_listener(&self, relay: &RelayId, now: Time) -> bool {
-        (self.demand.cut_homes.contains(relay)
+        (self.demand.cut_primaries.contains(relay)
             || self.is_partitioned(self.edge())
             || self.is_partitioned(self.standby()))
             && self.iter_listeners().count() < MAX_LISTENER_COUNT

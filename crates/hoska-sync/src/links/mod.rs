@@ -231,7 +231,7 @@ impl Links {
             self.get_probe_time(),
             self.get_failover_time(),
             self.select_trial(now).map(|(_, time)| time),
-            self.demand.cut_homes_update_time,
+            self.demand.cut_primaries_update_time,
             self.queue_meter.next_echo_time,
         ];
         let attempt = self.select_attempt(now);

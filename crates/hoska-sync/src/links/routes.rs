@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
+use hoska_wire::frame::{DeviceFrame, Replica, RequestId};
+use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
 use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
@@ -21,9 +21,9 @@ impl QuerySink for Links {
         wrap_hint: WrapHint,
         query: Query,
     ) -> RequestId {
-        let holder = Holder::Exactly(path.holder);
+        let replica = Replica::Exactly(path.replica);
         let build_frame =
-            |request_id| DeviceFrame::Query { request_id, topic, wrap_hint, holder, query };
+            |request_id| DeviceFrame::Query { request_id, topic, wrap_hint, replica, query };
         // A request on a connection that has just closed is released with the others.
         self.get_mut(path.connection).map_or(RequestId::MAX, |link| link.send_request(build_frame))
     }
@@ -76,22 +76,22 @@ impl Links {
         }
     }
 
-    /// Returns the homes of `topic`, then its stand-ins.
-    pub fn rank_holders(&self, topic: Topic) -> Vec<RelayId> {
+    /// Returns the primary replicas of `topic`, then its fallback replicas.
+    pub fn rank_replicas(&self, topic: Topic) -> Vec<RelayId> {
         rank_relays(&self.directory, get_partition(&topic))
     }
 
-    pub fn list_homes(&self, topic: Topic) -> Vec<RelayId> {
-        self.rank_holders(topic).iter().take(HOME_COUNT).copied().collect()
+    pub fn list_primaries(&self, topic: Topic) -> Vec<RelayId> {
+        self.rank_replicas(topic).iter().take(PRIMARY_COUNT).copied().collect()
     }
 
-    /// Lists the homes that the relay of `connection` has not reported as unreachable.
-    pub fn list_reachable_homes(&self, connection: ConnectionId, topic: Topic) -> Vec<RelayId> {
-        let mut homes = self.list_homes(topic);
+    /// Lists the primary replicas that the relay of `connection` has not reported as unreachable.
+    pub fn list_reachable_primaries(&self, connection: ConnectionId, topic: Topic) -> Vec<RelayId> {
+        let mut primaries = self.list_primaries(topic);
         if let Some(link) = self.links.get(&connection) {
-            homes.retain(|home| link.reaches_relay(home));
+            primaries.retain(|primary| link.reaches_relay(primary));
         }
-        homes
+        primaries
     }
 
     pub(super) fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {

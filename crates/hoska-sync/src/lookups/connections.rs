@@ -56,7 +56,7 @@ impl DirectConnections {
             routes.any(|link| !link.unreachable_relays.contains(relay))
         };
         let (reached, unreached): (Vec<_>, _) =
-            links.rank_holders(inbox).into_iter().partition(is_reached);
+            links.rank_replicas(inbox).into_iter().partition(is_reached);
         let missing_count = usize::from(responsive.len() == 1);
         for (relays, max_count) in [(reached, missing_count), (unreached, MAX_DIRECT_CONNECTIONS)] {
             for relay in relays {

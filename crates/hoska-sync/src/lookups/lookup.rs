@@ -1,10 +1,10 @@
-//! Reads one revocation inbox over several paths. A path is a relay and the holder that it asks.
+//! Reads one revocation inbox over several paths. A path is a relay and the replica that it asks.
 
 use std::collections::BTreeMap;
 
 use hoska_group::{RevocationInbox, UserLog};
-use hoska_wire::frame::{DeviceFrame, Holder, RequestId};
-use hoska_wire::placement::{HOME_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::frame::{DeviceFrame, Replica, RequestId};
+use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Envelope, RelayId, WrapHint};
 
@@ -23,21 +23,21 @@ pub(super) struct Lookup {
     pub deadline: Option<Time>,
 }
 
-/// Asks one holder after another through one relay, until a complete one has sent everything.
+/// Asks one replica after another through one relay, until a complete one has sent everything.
 struct Read {
     relay: RelayId,
-    /// The current holder is last.
-    holders: Vec<RelayId>,
+    /// The current replica is last.
+    replicas: Vec<RelayId>,
     /// The first other relay that has refused for overload.
-    overloaded_holder: Option<RelayId>,
-    /// The current holder's position.
+    overloaded_replica: Option<RelayId>,
+    /// The current replica's position.
     skip: u64,
     state: ReadState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReadState {
-    NeedsHolder,
+    NeedsReplica,
     NeedsPage,
     InFlight(RequestId),
     Complete,
@@ -61,10 +61,10 @@ impl Lookup {
         self.reads.retain(|id, read| read.has_ended() || connections.get(&read.relay) == Some(id));
         for (&relay, &connection) in connections {
             if self.reads.values().all(|read| read.relay != relay) {
-                let state = ReadState::NeedsHolder;
+                let state = ReadState::NeedsReplica;
                 self.reads.insert(
                     connection,
-                    Read { relay, holders: Vec::new(), overloaded_holder: None, skip: 0, state },
+                    Read { relay, replicas: Vec::new(), overloaded_replica: None, skip: 0, state },
                 );
             }
         }
@@ -72,21 +72,21 @@ impl Lookup {
 
     /// Sends the next query through `connection`, if one is due.
     pub fn send_query(&mut self, connection: ConnectionId, links: &mut Links) -> Option<RequestId> {
-        if self.reads.get(&connection)?.state == ReadState::NeedsHolder {
-            let holder = self.select_holder(connection, links);
+        if self.reads.get(&connection)?.state == ReadState::NeedsReplica {
+            let replica = self.select_replica(connection, links);
             let read = self.reads.get_mut(&connection)?;
-            read.holders.extend(holder);
+            read.replicas.extend(replica);
             read.skip = 0;
-            read.state = holder.map_or(ReadState::Exhausted, |_| ReadState::NeedsPage);
+            read.state = replica.map_or(ReadState::Exhausted, |_| ReadState::NeedsPage);
         }
         let read =
             self.reads.get_mut(&connection).filter(|read| read.state == ReadState::NeedsPage)?;
-        let holder = Holder::Exactly(*read.holders.last()?);
+        let replica = Replica::Exactly(*read.replicas.last()?);
         let request_id = links.get_mut(connection)?.send_request(|request_id| DeviceFrame::Query {
             request_id,
             topic: self.inbox.topic(),
             wrap_hint: WrapHint([0; 4]),
-            holder,
+            replica,
             query: Query::Read {
                 range: Range { class: Class::Control, first: 0, last: 0 },
                 skip: read.skip,
@@ -120,17 +120,17 @@ impl Lookup {
                         ReadState::NeedsPage
                     }
                     None if is_complete => ReadState::Complete,
-                    _ => ReadState::NeedsHolder,
+                    _ => ReadState::NeedsReplica,
                 }
             }
             Response::Overloaded if read.is_relay_overloaded() => ReadState::NeedsPage,
-            // The holder is asked once more, after the others.
-            Response::Overloaded if read.overloaded_holder.is_none() => {
-                read.overloaded_holder = read.holders.pop();
-                ReadState::NeedsHolder
+            // The replica is asked once more, after the others.
+            Response::Overloaded if read.overloaded_replica.is_none() => {
+                read.overloaded_replica = read.replicas.pop();
+                ReadState::NeedsReplica
             }
             Response::Answer { .. } | Response::Overloaded | Response::Refused => {
-                ReadState::NeedsHolder
+                ReadState::NeedsReplica
             }
         };
     }
@@ -148,13 +148,13 @@ impl Lookup {
     pub fn get_outcome(&self, links: &Links, now: Time) -> Option<LookupOutcome> {
         let has_single_relay = links.directory().relays.len() == 1;
         let paths = self.reads.values().filter_map(|read| match read.state {
-            ReadState::Complete => Some([read.relay, *read.holders.last()?]),
+            ReadState::Complete => Some([read.relay, *read.replicas.last()?]),
             _ => None,
         });
         let is_confirmed = |path: [RelayId; 2]| {
             has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
         };
-        if paths.clone().any(is_confirmed) && !self.has_unreachable_holder(links) {
+        if paths.clone().any(is_confirmed) && !self.has_unreachable_replica(links) {
             return Some(LookupOutcome::Complete);
         }
         let has_ended = self.count_ended_reads() == self.reads.len().max(2)
@@ -162,44 +162,45 @@ impl Lookup {
         has_ended.then_some(LookupOutcome::Partial)
     }
 
-    /// A complete holder vouches only for the relays that it reaches. Any two others can save an event.
-    fn has_unreachable_holder(&self, links: &Links) -> bool {
-        let homes = links.list_homes(self.inbox.topic());
+    /// A complete replica vouches only for the relays that it reaches. Any two others can save an
+    /// event.
+    fn has_unreachable_replica(&self, links: &Links) -> bool {
+        let primaries = links.list_primaries(self.inbox.topic());
         self.reads.keys().filter_map(|connection| links.get(*connection)).any(|link| {
             link.unreachable_relays.len() >= SAVED_RECEIPT_COUNT
-                || link.unreachable_relays.iter().any(|relay| homes.contains(relay))
+                || link.unreachable_relays.iter().any(|relay| primaries.contains(relay))
         })
     }
 
-    /// Prefers homes to stand-ins, and then a holder that is on no other path.
-    fn select_holder(&self, connection: ConnectionId, links: &Links) -> Option<RelayId> {
+    /// Prefers primary replicas to fallback replicas, and then a replica that is on no other path.
+    fn select_replica(&self, connection: ConnectionId, links: &Links) -> Option<RelayId> {
         let (read, link) = (self.reads.get(&connection)?, links.get(connection)?);
-        let is_shared = |holder: &RelayId| {
+        let is_shared = |replica: &RelayId| {
             let mut others = self.reads.values().filter(|other| other.relay != read.relay);
-            others.any(|other| other.relay == *holder || other.holders.last() == Some(holder))
+            others.any(|other| other.relay == *replica || other.replicas.last() == Some(replica))
         };
-        let holders = links.rank_holders(self.inbox.topic()).into_iter().enumerate();
-        let best = holders
-            .filter(|(_, holder)| !link.unreachable_relays.contains(holder))
-            .take(HOME_COUNT)
-            .filter(|(_, holder)| !read.holders.contains(holder))
+        let replicas = links.rank_replicas(self.inbox.topic()).into_iter().enumerate();
+        let best = replicas
+            .filter(|(_, replica)| !link.unreachable_relays.contains(replica))
+            .take(PRIMARY_COUNT)
+            .filter(|(_, replica)| !read.replicas.contains(replica))
             .min_by_key(|(rank, id)| {
                 (
-                    Some(*id) == read.overloaded_holder,
-                    *rank >= HOME_COUNT,
+                    Some(*id) == read.overloaded_replica,
+                    *rank >= PRIMARY_COUNT,
                     is_shared(id),
                     *id != read.relay,
                 )
             });
-        best.map(|(_, holder)| holder)
+        best.map(|(_, replica)| replica)
     }
 }
 
 impl Read {
-    /// One faulty holder can cause neither the relay's own refusal nor that of a second holder.
+    /// One faulty replica can cause neither the relay's own refusal nor that of a second replica.
     fn is_relay_overloaded(&self) -> bool {
-        self.holders.last().is_some_and(|holder| {
-            *holder == self.relay || self.overloaded_holder.is_some_and(|first| first != *holder)
+        self.replicas.last().is_some_and(|replica| {
+            *replica == self.relay || self.overloaded_replica.is_some_and(|first| first != *replica)
         })
     }
 

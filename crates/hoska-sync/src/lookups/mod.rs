@@ -1,4 +1,4 @@
-//! Looks up users' revocations for calls that wait, and for the replica's unchecked grants.
+//! Looks up users' revocations for calls that wait, and for the store's unchecked grants.
 //!
 //! A lookup subscribes to nothing and stores no event, because anyone with a contact can fill the inbox.
 
@@ -17,7 +17,7 @@ use self::connections::DirectConnections;
 use self::lookup::{Lookup, Response};
 use crate::backoff::{Backoff, draw_retry_delay};
 use crate::links::Links;
-use crate::store::{LookupOutcome, LookupOutcomes, Replica};
+use crate::store::{LookupOutcome, LookupOutcomes, SyncStore};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
@@ -35,9 +35,9 @@ pub(super) struct Lookups {
     direct_connections: DirectConnections,
     /// Logs that are not committed yet.
     logs: Vec<UserLog>,
-    /// The users whose outcomes the replica waits for.
+    /// The users whose outcomes the store waits for.
     unchecked_users: BTreeSet<UserId>,
-    /// When to ask the replica for those again.
+    /// When to ask the store for those again.
     listing_time: Option<Time>,
     retry_count: u32,
     rng: StdRng,
@@ -68,7 +68,7 @@ impl Lookups {
         self.running.insert(inbox.user_id(), Lookup::new(inbox));
     }
 
-    /// Stops the lookups that neither the replica nor `is_awaited` needs.
+    /// Stops the lookups that neither the store nor `is_awaited` needs.
     pub fn retain_lookups(&mut self, is_awaited: impl Fn(&UserId) -> bool) {
         self.running.retain(|user, _| self.unchecked_users.contains(user) || is_awaited(user));
     }
@@ -120,16 +120,16 @@ impl Lookups {
     /// Commits the logs that have arrived, sends queries, and returns the lookups that have ended.
     pub fn advance(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &mut Links,
         now: Time,
     ) -> Result<LookupOutcomes, Error> {
         if !self.logs.is_empty() {
-            replica.record_revocations(&self.logs)?;
+            store.record_revocations(&self.logs)?;
             self.logs = Vec::new();
         }
         if self.listing_time.is_some_and(|time| now >= time) {
-            for inbox in replica.list_unchecked_users()? {
+            for inbox in store.list_unchecked_users()? {
                 self.unchecked_users.insert(inbox.user_id());
                 self.running.entry(inbox.user_id()).or_insert_with(|| Lookup::new(inbox));
             }
@@ -144,10 +144,10 @@ impl Lookups {
             self.direct_connections = DirectConnections::default();
         } else {
             let connections =
-                self.direct_connections.select_connections(links, replica.get_inbox(), now);
+                self.direct_connections.select_connections(links, store.get_inbox(), now);
             self.send_queries(&connections, links, now);
         }
-        self.finish_lookups(replica, links, now)
+        self.finish_lookups(store, links, now)
     }
 
     fn send_queries(
@@ -178,7 +178,7 @@ impl Lookups {
 
     fn finish_lookups(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &Links,
         now: Time,
     ) -> Result<LookupOutcomes, Error> {
@@ -188,7 +188,7 @@ impl Lookups {
         let mut reported = outcomes.clone();
         reported.retain(|user, _| self.unchecked_users.contains(user));
         if !reported.is_empty() {
-            replica.finish_lookups(&reported)?;
+            store.finish_lookups(&reported)?;
         }
         if self.listing_time.is_none()
             && reported.values().any(|outcome| *outcome == LookupOutcome::Partial)

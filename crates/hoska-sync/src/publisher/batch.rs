@@ -15,7 +15,7 @@ use crate::work_table::{FragmentRange, Priority, RequestKey};
 
 /// A priority among batches, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lane {
+pub(super) enum UploadPriority {
     Control,
     Urgent,
     /// Control events and urgent messages from files and LAN peers.
@@ -29,7 +29,7 @@ pub(super) enum Lane {
     Bulk,
 }
 
-impl Lane {
+impl UploadPriority {
     pub const ALL: [Self; 8] = [
         Self::Control,
         Self::Urgent,
@@ -41,7 +41,7 @@ impl Lane {
         Self::Bulk,
     ];
 
-    /// Returns the buckets from which the lane takes repairs, unless it takes the upload queue.
+    /// Returns the buckets from which the priority takes repairs, unless it takes the upload queue.
     pub fn get_repair_buckets(self) -> Option<RangeInclusive<Bucket>> {
         let (first, last) = match self {
             Self::UrgentImport => (Class::Control, Class::Urgent),
@@ -62,7 +62,7 @@ impl Lane {
 /// Orders batches so that dependencies are sent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct BatchKey {
-    pub lane: Lane,
+    pub priority: UploadPriority,
     /// Zero, or one less than that of the batch whose missing dependencies this one supplies.
     pub depth: i32,
     pub sequence: u64,
@@ -71,7 +71,7 @@ pub(super) struct BatchKey {
 impl BatchKey {
     /// Returns whether the batch is a repair that supplies no dependency of another.
     pub fn is_optional(self) -> bool {
-        self.lane.get_repair_buckets().is_some() && self.depth == 0
+        self.priority.get_repair_buckets().is_some() && self.depth == 0
     }
 }
 
@@ -124,7 +124,7 @@ impl BatchState {
 
 pub(super) struct Batch {
     pub topic: Topic,
-    /// For invitations, the group whose holders save them.
+    /// For invitations, the group whose replicas save them.
     pub invited_topic: Option<Topic>,
     pub envelopes: Vec<Envelope>,
     /// Empty unless the events come from the upload queue.
@@ -145,7 +145,7 @@ pub(super) struct Batch {
     pub upload_source: Option<(RelayId, u32)>,
     pub last_refusal: Option<Refusal>,
     pub missing_dependency_refusal_count: u32,
-    /// The number of receipts that the replica was last told of.
+    /// The number of receipts that the store was last told of.
     pub reported_count: usize,
 }
 
@@ -198,7 +198,7 @@ impl Batch {
         self.pass_count > 0 && !self.receipts.is_empty()
     }
 
-    /// Returns whether no holder has stored it, and the last one was full.
+    /// Returns whether no replica has stored it, and the last one was full.
     pub fn is_refused_as_full(&self) -> bool {
         self.receipts.is_empty() && matches!(self.last_refusal, Some(Refusal::Full { .. }))
     }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::batch::{Batch, BatchKey, Lane};
+use super::batch::{Batch, BatchKey, UploadPriority};
 use super::{MAX_BATCH_COUNT, Publisher};
-use crate::store::Replica;
+use crate::store::SyncStore;
 use hoska_base::Error;
 
 /// The most ancestors that one refusal makes the device load.
@@ -15,10 +15,10 @@ const MAX_ANCESTOR_COUNT: usize = 64;
 const TOLERATED_REFUSAL_COUNT: u32 = 2;
 
 impl Publisher {
-    /// Publishes the dependencies that a holder lacks ahead of the batch that it refused.
+    /// Publishes the dependencies that a replica lacks ahead of the batch that it refused.
     pub(super) fn supply_dependencies(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         key: BatchKey,
         missing_ids: &[EventId],
     ) -> Result<(), Error> {
@@ -29,22 +29,22 @@ impl Publisher {
         let Some(bucket) = header.map(|it| (it.class, topic, it.epoch)) else { return Ok(()) };
         let ancestor_count = count_ancestors(key.depth.unsigned_abs(), !batch.receipts.is_empty());
         let missing_ids = &missing_ids[..missing_ids.len().min(MAX_BATCH_COUNT)];
-        let mut envelopes = self.load_dependencies(replica, topic, key.lane, missing_ids)?;
-        self.add_ancestors(replica, topic, key.lane, &mut envelopes, ancestor_count)?;
-        self.insert_batches(topic, key.lane, key.depth - 1, relay, envelopes);
+        let mut envelopes = self.load_dependencies(store, topic, key.priority, missing_ids)?;
+        self.add_ancestors(store, topic, key.priority, &mut envelopes, ancestor_count)?;
+        self.insert_batches(topic, key.priority, key.depth - 1, relay, envelopes);
 
         // The ancestors that are supplied for an own event count as repairs too.
         if !is_repair || key.depth < 0 {
-            self.request_absent_parents(replica, key, missing_ids)?;
+            self.request_absent_parents(store, key, missing_ids)?;
         }
 
-        // A holder stops at the first event that it cannot store. The later ones must not wait with
-        // that event, because its dependency may in turn depend on them.
+        // A replica stops at the first event that it cannot store. The later ones must not wait
+        // with that event, because its dependency may in turn depend on them.
         let blocked_ids = self.find_dependents(key, missing_ids.iter().copied());
         if !blocked_ids.is_empty()
             && let Some(unblocked) = self.table.split_off(key, |id| !blocked_ids.contains(id))
         {
-            self.table.insert(key.lane, key.depth - 1, unblocked);
+            self.table.insert(key.priority, key.depth - 1, unblocked);
         }
 
         if is_repair {
@@ -64,12 +64,13 @@ impl Publisher {
         Ok(())
     }
 
-    /// Loads those of `ids` that are in no batch, or in an unsent repair of a lane after `lane`.
+    /// Loads those of `ids` that are in no batch, or in an unsent repair of a priority after
+    /// `priority`.
     fn load_dependencies(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
-        lane: Lane,
+        priority: UploadPriority,
         ids: &[EventId],
     ) -> Result<Vec<Envelope>, Error> {
         let is_unsent_repair = |batch: &Batch| {
@@ -77,20 +78,20 @@ impl Publisher {
         };
         let selected_ids = BTreeSet::from_iter(ids);
         for id in ids {
-            if let Some(key) = self.table.find_key(id).filter(|key| key.lane > lane)
+            if let Some(key) = self.table.find_key(id).filter(|key| key.priority > priority)
                 && self.table.get(key).is_some_and(is_unsent_repair)
             {
                 self.table.split_off(key, |id| selected_ids.contains(id));
             }
         }
-        self.load_unbatched(replica, topic, ids)
+        self.load_unbatched(store, topic, ids)
     }
 
     /// A device lacks the parent of a message that it may not read. If relays have deleted that too,
     /// only another member can supply it.
     fn request_absent_parents(
         &self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         key: BatchKey,
         missing_ids: &[EventId],
     ) -> Result<(), Error> {
@@ -99,19 +100,15 @@ impl Publisher {
             batch.envelopes.iter().flat_map(|event| event.header().iter_dependencies());
         let is_absent = |id: &EventId| missing_ids.contains(id) && !self.table.contains_event(id);
         let absent_ids = Vec::from_iter(dependencies.filter(is_absent));
-        if absent_ids.is_empty() {
-            Ok(())
-        } else {
-            replica.request_events(batch.topic, &absent_ids)
-        }
+        if absent_ids.is_empty() { Ok(()) } else { store.request_events(batch.topic, &absent_ids) }
     }
 
     /// Appends about `ancestor_count` of the nearest ancestors of `envelopes`.
     fn add_ancestors(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
-        lane: Lane,
+        priority: UploadPriority,
         envelopes: &mut Vec<Envelope>,
         ancestor_count: usize,
     ) -> Result<(), Error> {
@@ -123,7 +120,7 @@ impl Publisher {
         {
             let ids = envelope.header().iter_dependencies().filter(|id| seen_ids.insert(*id));
             let ids: Vec<_> = ids.collect();
-            envelopes.extend(self.load_dependencies(replica, topic, lane, &ids)?);
+            envelopes.extend(self.load_dependencies(store, topic, priority, &ids)?);
             index += 1;
         }
         Ok(())
@@ -146,9 +143,9 @@ impl Publisher {
     }
 }
 
-/// A holder that lacks one generation probably lacks more, so each refusal in a chain doubles the
-/// number of ancestors that are sent without being asked for. After another holder's receipt, an edge
-/// delays each refusal by 1.5 s, so the number grows faster.
+/// A replica that lacks one generation probably lacks more, so each refusal in a chain doubles the
+/// number of ancestors that are sent without being asked for. After another replica's receipt, an
+/// edge delays each refusal by 1.5 s, so the number grows faster.
 fn count_ancestors(earlier_refusal_count: u32, has_receipt: bool) -> usize {
     let exponent = earlier_refusal_count.min(8);
     let exponent = if has_receipt { 2 * exponent + 2 } else { exponent };

@@ -5,12 +5,12 @@ use std::time::Duration;
 use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
-use super::batch::{Attempt, Batch, BatchKey, Lane, Phase};
+use super::batch::{Attempt, Batch, BatchKey, Phase, UploadPriority};
 use super::{MAX_RETAINED_LENGTH, Publisher};
 use crate::links::Links;
 use crate::path::{Path, Route};
 use crate::reconciler::QuerySink;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::work_table::RequestKey;
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -26,24 +26,25 @@ enum Assignment {
 }
 
 impl Publisher {
-    /// Sends the batches of `lane` in order, and loads further ones, while a connection has room.
-    pub(super) fn fill_lane(
+    /// Sends the batches of `priority` in order, and loads further ones, while a connection has
+    /// room.
+    pub(super) fn fill_priority(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &mut Links,
         paths: &[Path],
-        lane: Lane,
+        priority: UploadPriority,
         now: Time,
     ) -> Result<(), Error> {
         while let Some(&path) =
-            paths.iter().find(|path| self.work.has_room(**path, lane.priority()))
+            paths.iter().find(|path| self.work.has_room(**path, priority.priority()))
         {
-            let batches = || self.table.iter_ready(lane);
+            let batches = || self.table.iter_ready(priority);
             let next = batches().find(|(_, batch)| !batch.is_redundant()).map(|(key, _)| key);
             let next_redundant = batches().next().map(|(key, _)| key);
             if next.is_none()
-                && self.table.get_retained_length(lane) < MAX_RETAINED_LENGTH
-                && self.load_batches(replica, lane, self.work.get_request_length(path))?
+                && self.table.get_retained_length(priority) < MAX_RETAINED_LENGTH
+                && self.load_batches(store, priority, self.work.get_request_length(path))?
             {
                 continue;
             }
@@ -54,14 +55,17 @@ impl Publisher {
             {
                 continue;
             }
-            let mut keys = Vec::from_iter(self.table.iter_uploading(lane));
+            let mut keys = Vec::from_iter(self.table.iter_uploading(priority));
             match next.or(next_redundant).and_then(|key| Some((key, self.table.get(key)?))) {
                 Some((key, batch)) if keys.is_empty() || self.needs_fragments(batch, path) => {
                     keys.push(key)
                 }
                 // Short batches pass an upload one at a time. Control events keep their order, because
                 // devices that are invited before their group's first event is stored all search for it.
-                Some((key, _)) if lane != Lane::Control && !self.has_unreceipted_publish(lane) => {
+                Some((key, _))
+                    if priority != UploadPriority::Control
+                        && !self.has_unreceipted_publish(priority) =>
+                {
                     keys.insert(0, key)
                 }
                 _ => {}
@@ -78,10 +82,10 @@ impl Publisher {
         Ok(())
     }
 
-    fn has_unreceipted_publish(&self, lane: Lane) -> bool {
+    fn has_unreceipted_publish(&self, priority: UploadPriority) -> bool {
         let mut parts = self.work.iter_pending_items();
         parts.any(|part| {
-            (part.key.lane == lane && part.fragment.is_none())
+            (part.key.priority == priority && part.fragment.is_none())
                 && self.table.get(part.key).is_some_and(|batch| batch.receipts.is_empty())
         })
     }
@@ -90,7 +94,8 @@ impl Publisher {
         self.work.iter_pending_items().any(|part| part.key == key)
     }
 
-    /// Tries the subscribed connections, and after a failure also direct ones to the homes. Returns
+    /// Tries the subscribed connections, and after a failure also direct ones to the primary
+    /// replicas. Returns
     /// `None` if the batch has to wait.
     fn assign_batch(
         &self,
@@ -99,7 +104,7 @@ impl Publisher {
         paths: &[Path],
         now: Time,
     ) -> Option<Assignment> {
-        let (batch, priority) = (self.table.get(key)?, key.lane.priority());
+        let (batch, priority) = (self.table.get(key)?, key.priority.priority());
         let is_usable = |path: &Path| {
             !batch.tried_relays.contains(&path.relay) && self.work.is_usable(*path, priority)
         };
@@ -128,10 +133,13 @@ impl Publisher {
             None => Vec::from_iter(paths.iter().copied().filter(is_usable)),
         };
         if candidates.is_empty() && !batch.tried_relays.is_empty() {
-            // A home that is full has been reached.
-            let mut homes = links.list_homes(batch.invited_topic.unwrap_or(batch.topic));
-            homes.retain(|home| !batch.tried_relays.contains(home) && !batch.is_refused_as_full());
-            let mut paths = homes.into_iter().filter_map(|home| find_path(links, paths, home, now));
+            // A primary replica that is full has been reached.
+            let mut primaries = links.list_primaries(batch.invited_topic.unwrap_or(batch.topic));
+            primaries.retain(|primary| {
+                !batch.tried_relays.contains(primary) && !batch.is_refused_as_full()
+            });
+            let mut paths =
+                primaries.into_iter().filter_map(|primary| find_path(links, paths, primary, now));
             let Some(path) = paths.find(is_usable) else { return Some(Assignment::Exhausted) };
             candidates.push(path);
         }
@@ -206,7 +214,7 @@ impl Publisher {
         self.work.is_backed_up(connection, 0)
     }
 
-    /// Lists the responsive routes as paths, best first. Their relays choose the holders.
+    /// Lists the responsive routes as paths, best first. Their relays choose the replicas.
     pub(super) fn list_paths(&self, routes: &[Route]) -> Vec<Path> {
         let mut paths =
             Vec::from_iter(routes.iter().filter_map(|route| route.find_path(route.relay)));

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
-use super::batch::Lane;
+use super::batch::UploadPriority;
 use super::repair::{Bucket, get_load_count};
 use crate::Time;
 
@@ -29,7 +29,7 @@ pub(super) struct HeldImports {
     queues: BTreeMap<Bucket, Queue>,
     topics: BTreeMap<Topic, TopicState>,
     /// Buckets take turns, so that one of orphans does not delay the others for long.
-    last_buckets: BTreeMap<Lane, Bucket>,
+    last_buckets: BTreeMap<UploadPriority, Bucket>,
     now: Time,
     /// Set while every queue is postponed.
     resume_time: Option<Time>,
@@ -153,15 +153,16 @@ impl HeldImports {
         self.resume_time.into_iter().chain(self.probe_time).min()
     }
 
-    /// Removes a due probe, or else the next IDs of the next bucket of `lane` that is not postponed.
-    pub fn take_ids(&mut self, lane: Lane) -> Option<(Topic, Vec<EventId>)> {
-        if lane == Lane::Repair
+    /// Removes a due probe, or else the next IDs of the next bucket of `priority` that is not
+    /// postponed.
+    pub fn take_ids(&mut self, priority: UploadPriority) -> Option<(Topic, Vec<EventId>)> {
+        if priority == UploadPriority::Repair
             && let Some((topic, id)) = self.due_probes.pop()
         {
             return Some((topic, vec![id]));
         }
-        let bucket @ (class, topic, _) = self.select_bucket(lane)?;
-        self.last_buckets.insert(lane, bucket);
+        let bucket @ (class, topic, _) = self.select_bucket(priority)?;
+        self.last_buckets.insert(priority, bucket);
         let Queue { ids, last_id } = self.queues.get_mut(&bucket)?;
         let start = last_id.filter(|id| Some(id) < ids.last()).map_or(Unbounded, Excluded);
         let later_ids = ids.extract_if((start, Unbounded), |_| true);
@@ -174,7 +175,7 @@ impl HeldImports {
         Some((topic, taken_ids))
     }
 
-    fn select_bucket(&mut self, lane: Lane) -> Option<Bucket> {
+    fn select_bucket(&mut self, priority: UploadPriority) -> Option<Bucket> {
         if self.resume_time.is_some() {
             return None;
         }
@@ -183,19 +184,22 @@ impl HeldImports {
         };
         // Orphans must not delay the device's own messages.
         let is_eligible = |bucket: &Bucket| {
-            lane != Lane::UrgentImport
+            priority != UploadPriority::UrgentImport
                 || self.topics.get(&bucket.1).is_none_or(|state| {
                     state.new_refused_buckets.is_empty()
                         && !state.old_refused_buckets.contains(bucket)
                 })
         };
-        let range = lane.get_repair_buckets()?;
-        let start = self.last_buckets.get(&lane).map_or(range.start_bound(), Excluded);
+        let range = priority.get_repair_buckets()?;
+        let start = self.last_buckets.get(&priority).map_or(range.start_bound(), Excluded);
         let later = self.queues.range((start, range.end_bound()));
         let buckets = later.chain(self.queues.range(range.clone())).map(|(bucket, _)| *bucket);
         let urgent = buckets.clone().filter(|bucket| bucket.0 == Class::Urgent);
-        let mut buckets =
-            (lane == Lane::UrgentImport).then_some(urgent).into_iter().flatten().chain(buckets);
+        let mut buckets = (priority == UploadPriority::UrgentImport)
+            .then_some(urgent)
+            .into_iter()
+            .flatten()
+            .chain(buckets);
         let bucket =
             buckets.find(|bucket| get_resume_time(bucket) <= self.now && is_eligible(bucket));
         if bucket.is_none() && self.queues.keys().all(|bucket| get_resume_time(bucket) > self.now) {

@@ -1,7 +1,8 @@
 //! Reports the receipts that follow the second of a batch.
 //!
 //! A file is saved once the same two relays have all its events. The first two receipts of each
-//! batch come from whichever holders are fastest, so without the third most files would be repeated.
+//! batch come from whichever replicas are fastest, so without the third most files would be
+//! repeated.
 
 use std::collections::{BTreeSet, VecDeque};
 

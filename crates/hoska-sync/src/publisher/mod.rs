@@ -19,7 +19,7 @@ use hoska_wire::frame::RequestId;
 use hoska_wire::{Class, EventId, Topic};
 use rand::rngs::StdRng;
 
-use self::batch::{Batch, BatchKey, Lane, Part, split_envelopes};
+use self::batch::{Batch, BatchKey, Part, UploadPriority, split_envelopes};
 use self::held_imports::HeldImports;
 use self::late_receipts::LateReceipts;
 use self::repair::Bucket;
@@ -28,14 +28,14 @@ use self::table::BatchTable;
 use crate::estimator::RelayClock;
 use crate::links::Links;
 use crate::path::Route;
-use crate::store::{FIRST_DEMOTED_POSITION, Replica, UploadPosition, UploadReport};
+use crate::store::{FIRST_DEMOTED_POSITION, SyncStore, UploadPosition, UploadReport};
 use crate::work_table::{Limits, WorkTable};
 use crate::{ConnectionId, STORE_RETRY_DELAY, Time};
 use hoska_base::Error;
 
 const MAX_BATCH_COUNT: usize = 1024;
-/// The most unsaved bytes of one lane in memory. It is reached only while batches cannot be saved,
-/// such as with a single relay; the rest then waits in the store.
+/// The most unsaved bytes of one priority in memory. It is reached only while batches cannot be
+/// saved, such as with a single relay; the rest then waits in the store.
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 const DEMOTED_CURSOR_INDEX: usize = Class::ALL.len();
@@ -56,7 +56,7 @@ pub(super) struct Publisher {
     late_receipts: LateReceipts,
     /// The invitations that may be unanswered, by group.
     invitation_ids: BTreeMap<Topic, Vec<EventId>>,
-    /// Refusals for missing dependencies, which need the replica.
+    /// Refusals for missing dependencies, which need the store.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
     loaded_key_length: usize,
@@ -80,8 +80,9 @@ pub(super) struct Publisher {
     clocks: BTreeMap<ConnectionId, RelayClock>,
     /// The size of the batches that are loaded.
     batch_length: usize,
-    /// The batch that is retried for all those of its topic and lane that the holders do not save.
-    retrying_keys: BTreeMap<(Topic, Lane), BatchKey>,
+    /// The batch that is retried for all those of its topic and priority that the replicas do not
+    /// save.
+    retrying_keys: BTreeMap<(Topic, UploadPriority), BatchKey>,
     /// The unanswered probe of each connection, and when it was sent.
     probes: BTreeMap<ConnectionId, (RequestId, Time)>,
     /// Those that have left a publish unanswered, and have forwarded no receipt since.
@@ -151,7 +152,9 @@ impl Publisher {
     /// Returns whether a publish is overdue or refused, or has found no path with room.
     pub fn is_saturated(&self) -> bool {
         self.cursors.iter().any(|cursor| cursor.has_more)
-            || Lane::ALL.iter().any(|lane| self.table.iter_ready(*lane).next().is_some())
+            || UploadPriority::ALL
+                .iter()
+                .any(|priority| self.table.iter_ready(*priority).next().is_some())
             || self.table.has_upload()
             || self.work.is_delayed()
     }
@@ -176,7 +179,7 @@ impl Publisher {
     /// Applies the timeouts and sends what fits into the window.
     pub fn dispatch(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         links: &mut Links,
         routes: &[Route],
         now: Time,
@@ -201,23 +204,23 @@ impl Publisher {
             while publisher.may_load_keys()
                 && let Some((key, ids)) = publisher.missing_dependencies.pop()
             {
-                publisher.supply_dependencies(replica, key, &ids)?;
+                publisher.supply_dependencies(store, key, &ids)?;
             }
-            // A repair can wake batches of the lanes before its own.
+            // A repair can wake batches of the priorities before its own.
             let pass_count = if publisher.is_repairing() { 2 } else { 1 };
-            std::iter::repeat_n(Lane::ALL, pass_count)
-                .flatten()
-                .try_for_each(|lane| publisher.fill_lane(replica, links, &paths, lane, now))
+            std::iter::repeat_n(UploadPriority::ALL, pass_count).flatten().try_for_each(
+                |priority| publisher.fill_priority(store, links, &paths, priority, now),
+            )
         });
         self.resume_time = (!self.may_load_repairs()).then_some(now);
         result
     }
 
-    /// Records receipts and refusals in the replica. A device that `is_receiving` collects them for
+    /// Records receipts and refusals in the store. A device that `is_receiving` collects them for
     /// a while, so that they do not double its commits. Returns whether it has recorded any.
     pub fn commit_reports(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         is_receiving: bool,
         now: Time,
     ) -> Result<bool, Error> {
@@ -229,7 +232,7 @@ impl Publisher {
             return Ok(false);
         }
         self.use_store(now, |publisher| {
-            replica.record_uploads(&publisher.reports)?;
+            store.record_uploads(&publisher.reports)?;
             (publisher.reports, publisher.first_report_time) = (Vec::new(), None);
             Ok(())
         })?;
@@ -249,31 +252,34 @@ impl Publisher {
         operation(self).inspect_err(|_| self.store_retry_time = Some(now + STORE_RETRY_DELAY))
     }
 
-    /// Adds batches to `lane`, and returns false if it has no more input.
+    /// Adds batches to `priority`, and returns false if it has no more input.
     fn load_batches(
         &mut self,
-        replica: &mut impl Replica,
-        lane: Lane,
+        store: &mut impl SyncStore,
+        priority: UploadPriority,
         max_length: usize,
     ) -> Result<bool, Error> {
         self.batch_length = max_length;
-        let class = match lane {
-            Lane::Control | Lane::Acknowledgment => Class::Control,
-            Lane::Urgent => Class::Urgent,
-            Lane::Message => Class::Message,
-            Lane::UrgentImport | Lane::Repair | Lane::BulkRepair => {
-                return self.load_repair(replica, lane);
+        let class = match priority {
+            UploadPriority::Control | UploadPriority::Acknowledgment => Class::Control,
+            UploadPriority::Urgent => Class::Urgent,
+            UploadPriority::Message => Class::Message,
+            UploadPriority::UrgentImport | UploadPriority::Repair | UploadPriority::BulkRepair => {
+                return self.load_repair(store, priority);
             }
-            Lane::Bulk => Class::Bulk,
+            UploadPriority::Bulk => Class::Bulk,
         };
-        let index =
-            if lane == Lane::Acknowledgment { DEMOTED_CURSOR_INDEX } else { class as usize };
+        let index = if priority == UploadPriority::Acknowledgment {
+            DEMOTED_CURSOR_INDEX
+        } else {
+            class as usize
+        };
         let cursor = &mut self.cursors[index];
         if !cursor.has_more {
             return Ok(false);
         }
-        let mut uploads = replica.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
-        if lane == Lane::Control {
+        let mut uploads = store.list_uploads(class, cursor.after, MAX_BATCH_COUNT, max_length)?;
+        if priority == UploadPriority::Control {
             uploads.retain(|upload| upload.position < FIRST_DEMOTED_POSITION);
         }
         cursor.has_more = !uploads.is_empty();
@@ -293,7 +299,7 @@ impl Publisher {
             for envelopes in split_envelopes(envelopes, 2 * max_length) {
                 let positions = positions.drain(..envelopes.len()).collect();
                 let batch = Batch { invited_topic, ..Batch::new(topic, envelopes, positions) };
-                self.table.insert(lane, 0, batch);
+                self.table.insert(priority, 0, batch);
             }
         }
         Ok(cursor.has_more)

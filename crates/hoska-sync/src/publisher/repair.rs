@@ -5,9 +5,9 @@ use std::collections::btree_map::Entry;
 
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
-use super::batch::{Batch, BatchState, Lane, sort_topologically, split_envelopes};
+use super::batch::{Batch, BatchState, UploadPriority, sort_topologically, split_envelopes};
 use super::{MAX_BATCH_COUNT, Publisher};
-use crate::store::{Presence, Replica};
+use crate::store::{Presence, SyncStore};
 use hoska_base::Error;
 
 /// Chunks of attachments are large, so few are loaded at once.
@@ -17,7 +17,8 @@ const MAX_BULK_COUNT: usize = 8;
 const MAX_LOADED_KEY_LENGTH: usize = 128 << 10;
 /// Events that are not uploaded at once fill no window, so this limits their lookups per dispatch.
 const MAX_SKIPPED_COUNT: usize = 8192;
-/// About ten messages. A stand-in takes fewer than eight for new ones, and delivers them again.
+/// About ten messages. A fallback replica takes fewer than eight for new ones, and delivers them
+/// again.
 const MIN_BATCH_LENGTH: usize = 4 << 10;
 
 /// The events that one digest covers. The order is that of their upload.
@@ -28,9 +29,9 @@ pub(crate) struct Repair {
     /// `None` for all its events.
     pub ids: Option<Vec<EventId>>,
     /// Whether to include events with a dependency that the device lacks. Those may be corrupted
-    /// copies, which a stand-in would deliver again for a dishonest edge to multiply.
+    /// copies, which a fallback replica would deliver again for a dishonest edge to multiply.
     pub includes_orphans: bool,
-    /// A relay that reaches the holder which lacks them.
+    /// A relay that reaches the replica which lacks them.
     pub relay: Option<RelayId>,
 }
 
@@ -48,7 +49,7 @@ impl Publisher {
         if repair.ids.is_none() && repair.includes_orphans && self.held_imports.is_listed(bucket) {
             return;
         }
-        // The queued repair may be for another holder, which lacks other events.
+        // The queued repair may be for another replica, which lacks other events.
         if let Some(queued) = self.repairs.remove(&bucket) {
             let merge_ids =
                 |ids: [Vec<EventId>; 2]| Vec::from_iter(BTreeSet::from_iter(ids.concat()));
@@ -76,48 +77,49 @@ impl Publisher {
         sent.chain(queued.map(|bucket| bucket.0)).min()
     }
 
-    /// Adds batches from one queued epoch to `lane`, and returns false if none is due.
+    /// Adds batches from one queued epoch to `priority`, and returns false if none is due.
     pub(super) fn load_repair(
         &mut self,
-        replica: &mut impl Replica,
-        lane: Lane,
+        store: &mut impl SyncStore,
+        priority: UploadPriority,
     ) -> Result<bool, Error> {
         if !self.may_load_repairs() {
             return Ok(false);
         }
-        let part = self.take_repair(replica, lane)?.or_else(|| {
-            let (topic, ids) = self.held_imports.take_ids(lane)?;
+        let part = self.take_repair(store, priority)?.or_else(|| {
+            let (topic, ids) = self.held_imports.take_ids(priority)?;
             Some(RepairPart { topic, ids, includes_orphans: true, relay: None })
         });
         let Some(RepairPart { topic, ids, includes_orphans, relay }) = part else {
             return Ok(false);
         };
         self.wake_events(topic, relay, &ids);
-        let ids = replica.filter_unqueued(ids)?;
-        let mut envelopes = self.load_unbatched(replica, topic, &ids)?;
+        let ids = store.filter_unqueued(ids)?;
+        let mut envelopes = self.load_unbatched(store, topic, &ids)?;
         if !includes_orphans {
-            remove_orphans(replica, &mut envelopes)?;
+            remove_orphans(store, &mut envelopes)?;
         }
         // A key event that lacks wraps would hide the gap from the members that have them all, so it
         // is uploaded only as a dependency.
         envelopes.retain(Envelope::is_complete);
-        self.insert_batches(topic, lane, 0, relay, envelopes);
+        self.insert_batches(topic, priority, 0, relay, envelopes);
         Ok(true)
     }
 
-    /// Removes IDs from the first queued epoch of `lane`, and returns those to upload now.
+    /// Removes IDs from the first queued epoch of `priority`, and returns those to upload now.
     fn take_repair(
         &mut self,
-        replica: &mut impl Replica,
-        lane: Lane,
+        store: &mut impl SyncStore,
+        priority: UploadPriority,
     ) -> Result<Option<RepairPart>, Error> {
-        let Some(range) = lane.get_repair_buckets() else { return Ok(None) };
+        let Some(range) = priority.get_repair_buckets() else { return Ok(None) };
         let buckets = (self.repairs.range(range).map(|(bucket, _)| *bucket)).filter(|bucket| {
-            lane != Lane::UrgentImport || self.imported_topics.contains(&bucket.1)
+            priority != UploadPriority::UrgentImport || self.imported_topics.contains(&bucket.1)
         });
         let unthrottled = buckets.clone().filter(|bucket| Some(bucket.1) != self.throttled_topic);
         let urgent = unthrottled.clone().filter(|bucket| bucket.0 == Class::Urgent);
-        let preferred = (lane == Lane::UrgentImport).then_some(urgent).into_iter().flatten();
+        let preferred =
+            (priority == UploadPriority::UrgentImport).then_some(urgent).into_iter().flatten();
         let bucket = preferred.chain(unthrottled).chain(buckets).next();
         let Some(Entry::Occupied(mut entry)) = bucket.map(|it| self.repairs.entry(it)) else {
             self.throttled_topic.take_if(|_| self.repairs.is_empty());
@@ -128,9 +130,9 @@ impl Publisher {
         let is_first_page = entry.get().ids.is_none();
         let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
-            all => all.insert(replica.list_ids(topic, class, epoch)?),
+            all => all.insert(store.list_ids(topic, class, epoch)?),
         };
-        let presences = replica.list_presences(&ids[..ids.len().min(get_load_count(class))])?;
+        let presences = store.list_presences(&ids[..ids.len().min(get_load_count(class))])?;
         let (mut selected_ids, count) = (Vec::new(), presences.len());
         let is_held =
             includes_orphans && count > 0 && presences.iter().all(|it| *it == Presence::HeldImport);
@@ -158,12 +160,12 @@ impl Publisher {
     /// Loads those of `ids` that belong to `topic` and to no batch.
     pub(super) fn load_unbatched(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
         ids: &[EventId],
     ) -> Result<Vec<Envelope>, Error> {
         let ids = Vec::from_iter(ids.iter().filter(|id| !self.table.contains_event(id)).copied());
-        let mut envelopes = replica.load_envelopes(&ids)?;
+        let mut envelopes = store.load_envelopes(&ids)?;
         let keys = envelopes.iter().filter(|envelope| envelope.key_seal().is_some());
         self.loaded_key_length += keys.map(|envelope| envelope.bytes().len()).sum::<usize>();
         envelopes.retain(|envelope| envelope.topic() == topic);
@@ -181,7 +183,7 @@ impl Publisher {
     pub(super) fn insert_batches(
         &mut self,
         topic: Topic,
-        lane: Lane,
+        priority: UploadPriority,
         depth: i32,
         relay: Option<RelayId>,
         envelopes: Vec<Envelope>,
@@ -190,7 +192,7 @@ impl Publisher {
         for envelopes in split_envelopes(sort_topologically(envelopes), max_length) {
             let batch =
                 Batch { preferred_relay: relay, ..Batch::new(topic, envelopes, Vec::new()) };
-            self.table.insert(lane, depth, batch);
+            self.table.insert(priority, depth, batch);
         }
     }
 }
@@ -200,10 +202,10 @@ pub(super) fn get_load_count(class: Class) -> usize {
     if class == Class::Bulk { MAX_BULK_COUNT } else { MAX_BATCH_COUNT }
 }
 
-fn remove_orphans(replica: &mut impl Replica, envelopes: &mut Vec<Envelope>) -> Result<(), Error> {
+fn remove_orphans(store: &mut impl SyncStore, envelopes: &mut Vec<Envelope>) -> Result<(), Error> {
     let dependencies = envelopes.iter().flat_map(|envelope| envelope.header().iter_dependencies());
     let ids = Vec::from_iter(BTreeSet::from_iter(dependencies));
-    let presences = replica.list_presences(&ids)?.into_iter().zip(ids);
+    let presences = store.list_presences(&ids)?.into_iter().zip(ids);
     let absent_ids: BTreeSet<_> = presences
         .filter_map(|(presence, id)| (presence == Presence::Absent).then_some(id))
         .collect();
@@ -220,16 +222,16 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::memory_store::MemoryReplica;
+    use crate::memory_store::MemoryStore;
 
     const TOPIC: Topic = Topic([1; 32]);
 
     /// Returns a store with `orphan_count` imported orphans in each of the epochs from 1.
-    fn import_orphans(epoch_count: u8, orphan_count: u64) -> MemoryReplica {
+    fn import_orphans(epoch_count: u8, orphan_count: u64) -> MemoryStore {
         let root = tempfile::tempdir().unwrap();
         let relays = ["a.invalid:1", "b.invalid:1", "c.invalid:1"].map(RelaySpec::new);
         let network = Operator::create(root.path(), &relays).unwrap().issue_credential();
-        let mut store = MemoryReplica::new(network, Topic([2; 32]));
+        let mut store = MemoryStore::new(network, Topic([2; 32]));
         let (topic, class) = (TOPIC, Class::Message);
         for epoch in 1..=epoch_count {
             let seal = Seal::Member { key_id: EventId([epoch; 32]) };
@@ -251,7 +253,7 @@ mod tests {
         let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
         let repair = Repair { ids: None, includes_orphans: true, relay: None };
         publisher.queue_repair(TOPIC, Class::Message, 1, repair);
-        publisher.load_repair(&mut store, Lane::Repair).unwrap();
+        publisher.load_repair(&mut store, UploadPriority::Repair).unwrap();
         let count = publisher.repairs.values().flat_map(|repair| &repair.ids).flatten().count();
         assert!(count <= MAX_SKIPPED_COUNT, "over {count} IDs were listed in one step");
     }
@@ -272,7 +274,7 @@ mod tests {
         queue_epochs(&mut publisher);
         for has_remainder in [true, false] {
             publisher.skipped_count = 0;
-            while publisher.load_repair(&mut store, Lane::Repair).unwrap() {}
+            while publisher.load_repair(&mut store, UploadPriority::Repair).unwrap() {}
             assert_eq!(publisher.is_repairing(), has_remainder);
         }
         queue_epochs(&mut publisher);

@@ -8,7 +8,7 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope};
 
 use super::Publisher;
-use super::batch::{BatchState, Lane};
+use super::batch::{BatchState, UploadPriority};
 use super::dispatch::PROBE_DELAY;
 use super::retries::RETRY_BACKOFF;
 use crate::backoff::draw_retry_delay;
@@ -65,14 +65,15 @@ impl Publisher {
                 self.unblocked_topics.insert(topic);
             }
             // The message of a file is published while its chunks are.
-            let has_chunks = self.table.get_retained_length(Lane::Bulk) > 0
+            let has_chunks = self.table.get_retained_length(UploadPriority::Bulk) > 0
                 || self.cursors[Class::Bulk as usize].has_more;
             if let Some(batch) = self.table.remove(key).filter(|it| has_chunks && !it.is_repair()) {
                 self.late_receipts.insert(batch);
             }
             self.complete_request(request, now);
         } else {
-            // One receipt frees the window, so that a slow second holder does not delay the deliveries.
+            // One receipt frees the window, so that a slow second replica does not delay the
+            // deliveries.
             let timeout = PROBE_DELAY + self.work.latency.get_timeout(Duration::ZERO);
             self.record_delivery(request, now + timeout, now);
         }
@@ -92,7 +93,7 @@ impl Publisher {
     ) {
         let batch = self.table.find_request(request).map(|(_, batch)| batch);
         let is_delivered = batch.is_some_and(|batch| !batch.receipts.is_empty());
-        // A publish with a receipt has crossed the link, whatever the other holders say.
+        // A publish with a receipt has crossed the link, whatever the other replicas say.
         let ended = match self.work.get(request).map(|pending| pending.item.length) {
             Some(length) if is_delivered && !matches!(refusal, Refusal::Overloaded { .. }) => {
                 self.work.complete(request, length, now)
@@ -101,7 +102,7 @@ impl Publisher {
         };
         let Some(ended) = ended else { return };
         let (key, relay) = (ended.item.key, ended.path.relay);
-        // Other lanes go on, so that their operations show a refusal too.
+        // Other priorities go on, so that their operations show a refusal too.
         if let Refusal::Overloaded { retry_after_ms } = refusal {
             let end_time = now + draw_retry_delay(retry_after_ms, &mut self.rng);
             self.work.pause(&ended, ended.priority, end_time);
@@ -119,14 +120,14 @@ impl Publisher {
             }
         }
         let topic = batch.topic;
-        let count_homes = || links.list_reachable_homes(request.0, topic).len();
+        let count_primaries = || links.list_reachable_primaries(request.0, topic).len();
         let is_repeated = matches!(batch.last_refusal, Some(Refusal::Overloaded { .. }));
         self.reports.extend(batch.take_report(Some(refusal.clone())));
         match refusal {
             Refusal::Overloaded { .. } => {
-                // Many members upload the same history to a stand-in. The next history request or
-                // missing dependency shows whether this copy is still needed.
-                if is_repeated && batch.is_repair() && count_homes() == 0 {
+                // Many members upload the same history to a fallback replica. The next history
+                // request or missing dependency shows whether this copy is still needed.
+                if is_repeated && batch.is_repair() && count_primaries() == 0 {
                     self.table.remove(key);
                 } else {
                     self.table.set_state(key, BatchState::Ready);

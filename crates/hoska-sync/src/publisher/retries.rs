@@ -21,7 +21,7 @@ const MAX_REPAIR_PASSES: u32 = 4;
 const MAX_PROMPT_REFUSAL_COUNT: u32 = 20;
 
 impl Publisher {
-    /// Retries the waiting batches at once, because a new connection may reach other holders.
+    /// Retries the waiting batches at once, because a new connection may reach other replicas.
     pub(super) fn restart_batches(&mut self) {
         // One that waits for another batch of its topic follows that one.
         for key in self.table.list_keys(|batch| batch.state.get_deadline().is_some()) {
@@ -86,11 +86,11 @@ impl Publisher {
         }
     }
 
-    /// Makes `key` wait, and show the refusal, if another batch of its topic and lane is retried for a
-    /// failure of the holders that applies to it too. Returns whether it does.
+    /// Makes `key` wait, and show the refusal, if another batch of its topic and priority is
+    /// retried for a failure of the replicas that applies to it too. Returns whether it does.
     pub(super) fn defer_batch(&mut self, key: BatchKey) -> bool {
         let Some(batch) = self.table.get(key) else { return false };
-        let other_key = self.retrying_keys.get(&(batch.topic, key.lane));
+        let other_key = self.retrying_keys.get(&(batch.topic, key.priority));
         let other = other_key.filter(|other| **other != key).and_then(|key| self.table.get(*key));
         let refusal = match other {
             Some(_) if !batch.receipts.is_empty() => None,
@@ -102,23 +102,24 @@ impl Publisher {
         true
     }
 
-    /// A single receipt, or `Full` from every relay, is a failure of the holders and not of a path. One
-    /// such batch per topic and lane is retried, so that retries do not grow with the length of an outage.
+    /// A single receipt, or `Full` from every relay, is a failure of the replicas and not of a
+    /// path. One such batch per topic and priority is retried, so that retries do not grow with the
+    /// length of an outage.
     fn share_retries(&mut self, key: BatchKey) {
         if !self.defer_batch(key)
             && let Some(batch) = self.table.get(key)
             && (!batch.is_repair()
                 || (batch.is_refused_as_full() && self.imported_topics.contains(&batch.topic)))
         {
-            self.retrying_keys.insert((batch.topic, key.lane), key);
+            self.retrying_keys.insert((batch.topic, key.priority), key);
         }
     }
 
     /// Ends the retries of `key` for other batches, because its failure no longer describes theirs.
     pub(super) fn release_deferred_batches(&mut self, topic: Topic, key: BatchKey) {
         let is_delivered = self.table.get(key).is_some_and(|batch| !batch.receipts.is_empty());
-        if !is_delivered && self.retrying_keys.get(&(topic, key.lane)) == Some(&key) {
-            self.retrying_keys.remove(&(topic, key.lane));
+        if !is_delivered && self.retrying_keys.get(&(topic, key.priority)) == Some(&key) {
+            self.retrying_keys.remove(&(topic, key.priority));
             self.wake_topic(topic, None, |batch| batch.state.get_deadline().is_none());
         }
     }
@@ -134,8 +135,8 @@ impl Publisher {
         }
     }
 
-    /// Retries the waiting batches with any of `ids`, which a holder behind `relay` lacks whatever their
-    /// receipts say. Those that wait for dependencies of their own keep waiting.
+    /// Retries the waiting batches with any of `ids`, which a replica behind `relay` lacks whatever
+    /// their receipts say. Those that wait for dependencies of their own keep waiting.
     pub(super) fn wake_events(&mut self, topic: Topic, relay: Option<RelayId>, ids: &[EventId]) {
         let ids = BTreeSet::from_iter(ids);
         self.wake_topic(topic, relay, |batch| {

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase, split_envelopes};
+use super::batch::{
+    Attempt, Batch, BatchKey, BatchState, Part, Phase, UploadPriority, split_envelopes,
+};
 use crate::Time;
 use crate::work_table::RequestKey;
 
 /// The number of requests of one batch whose responses are accepted.
 const MAX_REMEMBERED_REQUESTS: usize = 5;
 
-const FIRST_KEY: BatchKey = BatchKey { lane: Lane::Control, depth: i32::MIN, sequence: 0 };
+const FIRST_KEY: BatchKey =
+    BatchKey { priority: UploadPriority::Control, depth: i32::MIN, sequence: 0 };
 
 #[derive(Default)]
 pub(super) struct BatchTable {
@@ -23,21 +26,21 @@ pub(super) struct BatchTable {
     deadlines: BTreeSet<(Time, BatchKey)>,
     requests: BTreeMap<RequestKey, BatchKey>,
     event_keys: BTreeMap<EventId, BatchKey>,
-    /// Indexed by lane.
-    retained_lengths: [usize; Lane::ALL.len()],
+    /// Indexed by priority.
+    retained_lengths: [usize; UploadPriority::ALL.len()],
     next_sequence: u64,
 }
 
 impl BatchTable {
-    pub fn insert(&mut self, lane: Lane, depth: i32, batch: Batch) {
-        let key = BatchKey { lane, depth, sequence: self.next_sequence };
+    pub fn insert(&mut self, priority: UploadPriority, depth: i32, batch: Batch) {
+        let key = BatchKey { priority, depth, sequence: self.next_sequence };
         // Each event has a sequence, so that the parts of a split batch keep their order.
         self.next_sequence += batch.envelopes.len() as u64;
         self.insert_at(key, batch);
     }
 
     fn insert_at(&mut self, key: BatchKey, batch: Batch) {
-        self.retained_lengths[key.lane as usize] += batch.length;
+        self.retained_lengths[key.priority as usize] += batch.length;
         self.event_keys.extend(batch.envelopes.iter().map(|envelope| (envelope.id(), key)));
         self.ready.insert(key);
         self.batches.insert(key, batch);
@@ -47,7 +50,7 @@ impl BatchTable {
         self.set_state(key, BatchState::Ready);
         self.ready.remove(&key);
         let batch = self.batches.remove(&key)?;
-        self.retained_lengths[key.lane as usize] -= batch.length;
+        self.retained_lengths[key.priority as usize] -= batch.length;
         for id in batch.list_ids() {
             self.event_keys.remove(&id);
         }
@@ -143,13 +146,13 @@ impl BatchTable {
         Some((key, self.batches.get_mut(&key)?))
     }
 
-    pub fn iter_ready(&self, lane: Lane) -> impl Iterator<Item = (BatchKey, &Batch)> {
-        let keys = self.ready.range(BatchKey { lane, ..FIRST_KEY }..);
-        keys.take_while(move |key| key.lane == lane).map(|key| (*key, &self.batches[key]))
+    pub fn iter_ready(&self, priority: UploadPriority) -> impl Iterator<Item = (BatchKey, &Batch)> {
+        let keys = self.ready.range(BatchKey { priority, ..FIRST_KEY }..);
+        keys.take_while(move |key| key.priority == priority).map(|key| (*key, &self.batches[key]))
     }
 
-    pub fn iter_uploading(&self, lane: Lane) -> impl Iterator<Item = BatchKey> {
-        self.uploading.iter().copied().filter(move |key| key.lane == lane)
+    pub fn iter_uploading(&self, priority: UploadPriority) -> impl Iterator<Item = BatchKey> {
+        self.uploading.iter().copied().filter(move |key| key.priority == priority)
     }
 
     pub fn has_upload(&self) -> bool {
@@ -191,7 +194,7 @@ impl BatchTable {
         batches.any(|batch| batch.topic == topic && !matches!(batch.state, BatchState::Waiting(_)))
     }
 
-    pub fn get_retained_length(&self, lane: Lane) -> usize {
-        self.retained_lengths[lane as usize]
+    pub fn get_retained_length(&self, priority: UploadPriority) -> usize {
+        self.retained_lengths[priority as usize]
     }
 }

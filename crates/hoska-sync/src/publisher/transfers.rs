@@ -8,7 +8,7 @@ use hoska_wire::frame::{DeviceFrame, Receipt};
 use hoska_wire::placement::get_partition;
 
 use super::Publisher;
-use super::batch::{Attempt, Batch, BatchKey, BatchState, Lane, Part, Phase};
+use super::batch::{Attempt, Batch, BatchKey, BatchState, Part, Phase, UploadPriority};
 use crate::links::Links;
 use crate::path::Path;
 use crate::work_table::{FragmentRange, Limits, RequestKey, Transmission};
@@ -86,14 +86,14 @@ impl Publisher {
         let range = |manifest| FragmentRange { manifest, end: offset + length as u32 };
         let fragment = batch.manifest.filter(|_| phase != Phase::Published).map(range);
         if phase == Phase::Published {
-            send_skip(links, key.lane, batch, path);
+            send_skip(links, key.priority, batch, path);
             self.table.add_request(key, request);
         }
         let part = Part { key, request, length, fragment };
         // A request without bytes still makes relays copy the envelope, so it takes a share of the window.
         let length = if length == 0 { self.work.get_request_length(path) } else { length };
         let sent =
-            Transmission { path, round_trip, priority: key.lane.priority(), length, original };
+            Transmission { path, round_trip, priority: key.priority.priority(), length, original };
         self.work.insert(request_id, part, sent, now);
         let first_request_id = attempt.map_or(request_id, |attempt| attempt.first_request_id);
         self.table.set_state(key, BatchState::InFlight(Attempt { path, first_request_id, phase }));
@@ -137,10 +137,10 @@ impl Publisher {
 
 /// Keeps the edge from delivering new events that are published on another connection. For a short
 /// batch, the further packet on the uplink would cost more than the delivery.
-fn send_skip(links: &mut Links, lane: Lane, batch: &Batch, path: Path) {
+fn send_skip(links: &mut Links, priority: UploadPriority, batch: &Batch, path: Path) {
     if let Some(edge) = links.edge().filter(|edge| *edge != path.connection)
         && batch.length >= Limits::UPLINK.min_window
-        && lane != Lane::Bulk
+        && priority != UploadPriority::Bulk
         && !batch.is_repair()
         && batch.receipts.is_empty()
     {

@@ -12,7 +12,7 @@ use super::task::{Read, Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Time;
 use crate::path::Path;
-use crate::store::{Presence, Replica};
+use crate::store::{Presence, SyncStore};
 use hoska_base::Error;
 
 /// The number of events whose presence is looked up at once.
@@ -22,7 +22,7 @@ const PRESENCE_BATCH_COUNT: usize = 64;
 const MAX_OFFERED_COUNT: u64 = 2000;
 
 impl Reconciler {
-    /// Keeps an answer that needs the replica. The classes of a comparison proceed separately.
+    /// Keeps an answer that needs the store. The classes of a comparison proceed separately.
     pub(super) fn defer_answer(&mut self, task: Task, path: Path, response: Response, now: Time) {
         let (Work::Compare(ranges), Answer::Compare(differences)) = (&task.work, &response.answer)
         else {
@@ -47,17 +47,17 @@ impl Reconciler {
     /// Ends the idle rounds, and processes the deferred answers that need not wait.
     pub(super) fn process_deferred(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
         loop {
             if let Some((topic, key)) = self.idle_rounds.pop() {
-                self.finish_round(replica, topic, key, now)?;
+                self.finish_round(store, topic, key, now)?;
             } else if let Some(index) =
                 self.deferred.iter().position(|(task, ..)| !self.must_wait(task))
             {
                 let (task, path, response) = self.deferred.remove(index);
-                self.process_difference(replica, task, path, response, now)?;
+                self.process_difference(store, task, path, response, now)?;
             } else {
                 return Ok(());
             }
@@ -79,44 +79,44 @@ impl Reconciler {
 
     fn process_difference(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         mut task: Task,
         path: Path,
-        Response { is_complete, horizon, answer }: Response,
+        Response { is_complete, retention_watermark, answer }: Response,
         now: Time,
     ) -> Result<(), Error> {
         if !self.is_open(&task) {
             return Ok(());
         }
         if task.is_bound() {
-            self.record_holder_state(replica, &task, is_complete, horizon)?;
+            self.record_replica_state(store, &task, is_complete, retention_watermark)?;
         }
         let parent = task.derive(Work::Compare(Vec::new()));
         let is_valid = match (&mut task.work, answer) {
             (Work::Compare(ranges), Answer::Compare(differences)) => {
-                self.list_expired(&parent, horizon);
+                self.list_expired(&parent, retention_watermark);
                 for (&comparison, difference) in ranges.iter().zip(differences) {
-                    self.follow_difference(replica, &parent, comparison, difference)?;
+                    self.follow_difference(store, &parent, comparison, difference)?;
                 }
                 true
             }
             (_, Answer::List { ids, .. }) if ids.len() > MAX_LISTED_IDS => false,
             (Work::List(listing), Answer::List { skipped, ids }) => {
-                self.follow_list(replica, &parent, listing, skipped, ids)?;
+                self.follow_list(store, &parent, listing, skipped, ids)?;
                 true
             }
             (&mut Work::Read(read), Answer::List { ids, .. }) if read.is_listed => {
                 if !self.accept_read(&task, path, ids.len(), is_complete) {
                     return Ok(());
                 }
-                self.follow_listed_read(replica, &parent, read, ids)?;
+                self.follow_listed_read(store, &parent, read, ids)?;
                 true
             }
             (Work::ListExpired(range), Answer::ListExpired(epochs)) => {
-                self.follow_expired(replica, &parent, *range, epochs)?
+                self.follow_expired(store, &parent, *range, epochs)?
             }
             (Work::ListTombstones(listing), Answer::ListTombstones(page)) => {
-                self.follow_tombstones(replica, &parent, listing, &page)?
+                self.follow_tombstones(store, &parent, listing, &page)?
             }
             _ => false,
         };
@@ -130,13 +130,13 @@ impl Reconciler {
 
     fn follow_difference(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         parent: &Task,
         (range, sent): (Range, Fingerprint),
         difference: Difference,
     ) -> Result<(), Error> {
         let round = self.find_round(parent.topic, parent.round);
-        // If another round has added events, only the holder's fingerprint still applies.
+        // If another round has added events, only the replica's fingerprint still applies.
         let is_current = round.is_some_and(|round| parent.id >= round.first_current_id);
         let subranges = match difference {
             Difference::Equal if is_current => return Ok(()),
@@ -147,7 +147,7 @@ impl Reconciler {
                     && state.get_download_range(range.class) == Some(range)
                     && let Some(round) = self.find_round_mut(parent.topic, parent.round)
                 {
-                    round.holder_fingerprint = Some(fingerprint);
+                    round.replica_fingerprint = Some(fingerprint);
                 }
                 let range = Range { first: epoch, last: last_epoch, ..range };
                 let missing_count = fingerprint.count.saturating_sub(sent.count);
@@ -158,26 +158,26 @@ impl Reconciler {
             Difference::Behind { fingerprint, .. } => vec![(range, fingerprint)],
             Difference::Diverged(subranges) => subranges,
         };
-        self.follow_subranges(replica, parent, range, &subranges, is_current)
+        self.follow_subranges(store, parent, range, &subranges, is_current)
     }
 
     fn follow_subranges(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         parent: &Task,
         range: Range,
         subranges: &[(Range, Fingerprint)],
         is_current: bool,
     ) -> Result<(), Error> {
         let (topic, class) = (parent.topic, range.class);
-        let digests = replica.list_digests(topic, class)?;
+        let digests = store.list_digests(topic, class)?;
         let mut absent_epochs = select_digests(&digests, range).to_vec();
         absent_epochs.retain(|(epoch, _)| {
             !subranges.iter().any(|(part, _)| (part.first..=part.last).contains(epoch))
         });
         absent_epochs.shuffle(&mut self.rng);
         for (epoch, digest) in absent_epochs {
-            self.record_surplus(replica, parent, (epoch, digest.count), None)?;
+            self.record_surplus(store, parent, (epoch, digest.count), None)?;
         }
         let mut comparisons = Vec::new();
         let newest_first = class != Class::Control;
@@ -194,7 +194,7 @@ impl Reconciler {
             } else if part.first < part.last || !is_current {
                 comparisons.push((part, ours));
             } else {
-                self.start_list(replica, parent, part, ours.count, theirs)?;
+                self.start_list(store, parent, part, ours.count, theirs)?;
             }
         }
         if !comparisons.is_empty() {
@@ -227,10 +227,10 @@ impl Reconciler {
     }
 
     /// Compares the chunks of an unfinished upload once per path, after a round of control events. The
-    /// holder may have lost its disk since it has signed for the first ones.
+    /// replica may have lost its disk since it has signed for the first ones.
     pub fn verify_chunk_receipts(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
         path: Path,
     ) -> Result<(), Error> {
@@ -238,7 +238,7 @@ impl Reconciler {
             && !state[Class::Control].plan.is_deficient(path)
             && !state[Class::Bulk].plan.has_outcome(path)
             && !state[Class::Bulk].rounds.contains_key(&path)
-            && replica.has_chunk_receipts(topic)?
+            && store.has_chunk_receipts(topic)?
         {
             let request = RoundRequest { is_due: true, ..RoundRequest::default() };
             self.request_rounds(topic, &[Class::Bulk], path, request);
@@ -246,10 +246,10 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Records that the holder lacks `count` events of an epoch: `ids`, or all of them.
+    /// Records that the replica lacks `count` events of an epoch: `ids`, or all of them.
     pub(super) fn record_surplus(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         &Task { topic, round, .. }: &Task,
         (epoch, count): (Epoch, u64),
         ids: Option<Vec<EventId>>,
@@ -260,18 +260,18 @@ impl Reconciler {
         let (has_imports, bucket) = (state.interest.has_imports, (topic, class, epoch));
         let class_state = &mut state.classes[class as usize];
         let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
-        if class == Class::Bulk && round.is_holder_complete && replica.has_chunk_receipts(topic)? {
-            let ids = ids.clone().map_or_else(|| replica.list_ids(topic, class, epoch), Ok)?;
-            replica.discard_lost_receipts(path.holder, &ids)?;
+        if class == Class::Bulk && round.is_replica_complete && store.has_chunk_receipts(topic)? {
+            let ids = ids.clone().map_or_else(|| store.list_ids(topic, class, epoch), Ok)?;
+            store.discard_lost_receipts(path.replica, &ids)?;
         }
         // An import is offered until relays have it, which must not include what cannot be uploaded.
         // One such epoch decides that for the round, and listing all of them would take seconds.
         if !self.finds_surplus
             || (epoch < round.first_uploaded_epoch
-                && !(has_imports && replica.has_unexpired_import(topic, class, epoch)?))
+                && !(has_imports && store.has_unexpired_import(topic, class, epoch)?))
             || (has_imports
                 && !round.has_surplus
-                && !has_uploadable_event(replica, bucket, ids.as_deref(), &state.saved_ids)?)
+                && !has_uploadable_event(store, bucket, ids.as_deref(), &state.saved_ids)?)
         {
             return Ok(());
         }
@@ -294,18 +294,18 @@ impl Reconciler {
 }
 
 fn has_uploadable_event(
-    replica: &mut impl Replica,
+    store: &mut impl SyncStore,
     (topic, class, epoch): (Topic, Class, Epoch),
     ids: Option<&[EventId]>,
     saved_ids: &BTreeSet<ShortId>,
 ) -> Result<bool, Error> {
-    let all_ids = if ids.is_none() { replica.list_ids(topic, class, epoch)? } else { Vec::new() };
+    let all_ids = if ids.is_none() { store.list_ids(topic, class, epoch)? } else { Vec::new() };
     for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
-        for (&id, presence) in ids.iter().zip(replica.list_presences(ids)?) {
+        for (&id, presence) in ids.iter().zip(store.list_presences(ids)?) {
             // An event whose content the user has deleted is settled too.
             if matches!(presence, Presence::Settled | Presence::HeldImport)
                 && !saved_ids.contains(&id.to_short())
-                && !replica.load_envelopes(&[id])?.is_empty()
+                && !store.load_envelopes(&[id])?.is_empty()
             {
                 return Ok(true);
             }

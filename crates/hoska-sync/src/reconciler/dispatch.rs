@@ -8,15 +8,15 @@ use hoska_wire::{Class, Topic};
 
 use super::task::{Fetch, PACKET_LENGTH, PageSize, Task, Work};
 use super::{QuerySink, Reconciler};
-use crate::path::{HolderRole, Path, Topology};
-use crate::store::Replica;
+use crate::path::{Path, ReplicaRole, Topology};
+use crate::store::SyncStore;
 use crate::work_table::{Priority, RequestKey, Transmission};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
 /// A request is hedged after this long even if its connection is busy, which a relay can fake.
 pub(super) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// After this many empty pages, a round no longer splits its ranges. A holder can claim events in
+/// After this many empty pages, a round no longer splits its ranges. A replica can claim events in
 /// billions of epochs.
 const MAX_EMPTY_PAGE_COUNT: u32 = 64;
 
@@ -67,11 +67,11 @@ impl Reconciler {
         self.topology.find_route(path.connection).is_some_and(|route| route.is_backed_up)
     }
 
-    /// Returns whether `path` leads through another relay to a holder whose own connection has a late
-    /// request. Both answers cross that holder's uplink.
-    fn has_late_holder(&self, path: Path) -> bool {
-        let mut routes = self.topology.routes().iter().filter(|route| route.relay == path.holder);
-        path.relay != path.holder
+    /// Returns whether `path` leads through another relay to a replica whose own connection has a
+    /// late request. Both answers cross that replica's uplink.
+    fn has_late_replica(&self, path: Path) -> bool {
+        let mut routes = self.topology.routes().iter().filter(|route| route.relay == path.replica);
+        path.relay != path.replica
             && routes.any(|it| self.table.get_penalty(Path::to_relay(it.connection, it.relay)).0)
     }
 
@@ -108,8 +108,8 @@ impl Reconciler {
         if !paths.iter().all(|path| self.is_backed_up(*path)) {
             paths.retain(|path| !self.is_backed_up(*path));
         }
-        if task.round.is_some() && !paths.iter().all(|path| self.has_late_holder(*path)) {
-            paths.retain(|path| !self.has_late_holder(*path));
+        if task.round.is_some() && !paths.iter().all(|path| self.has_late_replica(*path)) {
+            paths.retain(|path| !self.has_late_replica(*path));
         }
         // Only a round's backlog overflows to further paths. A single fetch waits for its best one.
         paths.truncate(if task.round.is_none() { 1 } else { usize::MAX });
@@ -123,7 +123,7 @@ impl Reconciler {
         let no_fetch = Fetch::default();
         let fetch = if let Work::Fetch(fetch) = &task.work { fetch } else { &no_fetch };
         let routes = self.topology.routes().iter();
-        let extra_paths = routes.filter_map(|route| route.find_path(fetch.extra_holder?));
+        let extra_paths = routes.filter_map(|route| route.find_path(fetch.extra_replica?));
         let extra_paths = Vec::from_iter(extra_paths.chain(task.round.map(|(_, path)| path)));
         let mut paths = list_paths(&mut self.topology, task.topic, extra_paths);
         paths.retain(|(path, _)| fetch.accepts_path(*path));
@@ -131,7 +131,8 @@ impl Reconciler {
             task.round.and_then(|(class, _)| Some(&self.topics.get(&task.topic)?[class].plan));
         if let Some((plan, round)) = plan.zip(self.find_round(task.topic, task.round)) {
             paths.retain(|&(path, role)| {
-                let is_promising = (role == HolderRole::Home || path.holder == round.path.holder)
+                let is_promising = (role == ReplicaRole::Primary
+                    || path.replica == round.path.replica)
                     && !plan.is_deficient(path)
                     && !round.excluded_paths.contains(&path);
                 path == round.path
@@ -141,9 +142,9 @@ impl Reconciler {
             // Both connections may lead through one slow relay, so a backlog tries every path.
             let length = task.count_events().saturating_mul(self.get_event_length(task) as u64);
             let is_backlog = length > 2 * self.table.get_window(round.path) as u64;
-            // A page from a remote holder crosses the uplinks of two relays.
+            // A page from a remote replica crosses the uplinks of two relays.
             let mut local_paths = Vec::from_iter(paths.iter().map(|(path, _)| *path));
-            local_paths.retain(|path| is_backlog && path.holder == path.relay);
+            local_paths.retain(|path| is_backlog && path.replica == path.relay);
             paths.retain(|&(path, _)| {
                 let is_detour = |local: &Path| local.relay == path.relay && *local != path;
                 path == round.path || !local_paths.iter().any(is_detour)
@@ -167,7 +168,7 @@ impl Reconciler {
                 let shared_count: usize = tried_paths.map(|other| path.count_shared(*other)).sum();
                 let is_announcer = fetch.announcer == Some(path.connection);
                 let has_edge = edge.is_some_and(|edge| path.contains(edge.relay));
-                let is_idle = role == HolderRole::IdleStandIn;
+                let is_idle = role == ReplicaRole::IdleFallbackReplica;
                 (is_idle, !is_announcer, has_edge, shared_count, self.table.get_penalty(path))
             });
         }
@@ -178,7 +179,7 @@ impl Reconciler {
     /// A comparison or a list cannot move, so its hedge is a round that is due on another path.
     pub(super) fn send_hedge(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         sink: &mut impl QuerySink,
         find_published_class: &impl Fn(Topic) -> Option<Class>,
         now: Time,
@@ -220,7 +221,7 @@ impl Reconciler {
                 self.set_stalled(&task, true);
                 let (round, published_class) =
                     ((task.topic, path), find_published_class(task.topic));
-                return self.start_round(replica, sink, round, published_class, Some(key), now);
+                return self.start_round(store, sink, round, published_class, Some(key), now);
             }
             self.send_task(sink, task, (path, priority), Some(key), now);
             break;
@@ -287,20 +288,20 @@ impl Reconciler {
 }
 
 /// Lists the usual paths of `topic`, and then those of `extra_paths` that are reachable. A checkpoint
-/// can name any relay as a holder.
+/// can name any relay as a replica.
 pub(super) fn list_paths(
     topology: &mut Topology,
     topic: Topic,
     extra_paths: impl IntoIterator<Item = Path>,
-) -> Vec<(Path, HolderRole)> {
+) -> Vec<(Path, ReplicaRole)> {
     let mut paths = topology.list_paths(topic).to_vec();
-    for Path { connection, holder, .. } in extra_paths {
-        let path = topology.find_route(connection).and_then(|route| route.find_path(holder));
+    for Path { connection, replica, .. } in extra_paths {
+        let path = topology.find_route(connection).and_then(|route| route.find_path(replica));
         let path = path.filter(|path| {
-            topology.directory().find_relay(&holder).is_some()
+            topology.directory().find_relay(&replica).is_some()
                 && paths.iter().all(|(other, _)| other != path)
         });
-        paths.extend(path.map(|path| (path, HolderRole::IdleStandIn)));
+        paths.extend(path.map(|path| (path, ReplicaRole::IdleFallbackReplica)));
     }
     paths
 }

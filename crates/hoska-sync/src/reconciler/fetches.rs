@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 use hoska_wire::{Class, Envelope, EventId, ShortId, Topic, WrapHint};
 
 use super::Reconciler;
 use super::task::{Fetch, PACKET_LENGTH, Task, Work};
 use crate::path::Path;
-use crate::store::{Presence, Replica};
+use crate::store::{Presence, SyncStore};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
-/// Single fetches are dropped above this many queued tasks. The replica repeats its requests.
+/// Single fetches are dropped above this many queued tasks. The store repeats its requests.
 const MAX_QUEUED_FETCHES: usize = 4096;
 /// More events in one commit are a backlog on a fast link, which queued fetches do not overlap.
 const MAX_LIVE_ARRIVALS: usize = 256;
@@ -58,14 +58,14 @@ impl Reconciler {
         ids: Vec<ShortId>,
         attempt: u32,
     ) {
-        let extra_holder = attempt.checked_sub(1).and_then(|index| {
+        let extra_replica = attempt.checked_sub(1).and_then(|index| {
             let relays = rank_relays(self.topology.directory(), get_partition(&topic));
-            let others = relays.get(HOME_COUNT..)?;
+            let others = relays.get(PRIMARY_COUNT..)?;
             others.get(index as usize % others.len().max(1)).copied()
         });
         let fetch = Fetch {
             ids,
-            extra_holder,
+            extra_replica,
             is_repeated: attempt >= Self::FIRST_REPEATED_ATTEMPT,
             ..Fetch::default()
         };
@@ -116,15 +116,15 @@ impl Reconciler {
         self.queue.extend(parts.into_iter().map(|(_, task)| (task.get_queue_key(), task)));
     }
 
-    /// Fetches the unknown parents of fetched replies that are held, with their ancestors. The replica
-    /// would discover and request those one at a time.
-    pub(super) fn continue_threads(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
+    /// Fetches the unknown parents of fetched replies that are held, with their ancestors. The
+    /// store would discover and request those one at a time.
+    pub(super) fn continue_threads(&mut self, store: &mut impl SyncStore) -> Result<(), Error> {
         for top in std::mem::take(&mut self.thread_tops) {
             let ThreadTop { topic, wrap_hint, id, parent, ancestor_count } = top;
             if let [Presence::HeldFromRelay | Presence::HeldImport] =
-                replica.list_presences(&[id])?[..]
+                store.list_presences(&[id])?[..]
             {
-                let ids = replica.filter_unknown(vec![parent.to_short()])?;
+                let ids = store.filter_unknown(vec![parent.to_short()])?;
                 self.start_fetch(
                     topic,
                     wrap_hint,
@@ -175,7 +175,7 @@ impl Reconciler {
             (_, Some((_, path))) => return self.fail_rounds(task, path, now),
         }
         if let Some(round) = self.find_round_mut(task.topic, task.round) {
-            round.is_holder_complete = false;
+            round.is_replica_complete = false;
         }
         self.close_task(task);
     }

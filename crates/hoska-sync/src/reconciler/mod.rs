@@ -1,10 +1,11 @@
-//! Downloads: compares topics with holders, and fetches the difference on whichever paths have room.
+//! Downloads: compares topics with replicas, and fetches the difference on whichever paths have
+//! room.
 //!
 //! Rounds on different paths run concurrently, but only one round of a class downloads at a time.
 //! The answers of the others wait, and are then checked against what that download has added.
 //!
 //! Pages are processed as they arrive, so that the next query leaves before the commit. Everything
-//! that reads the replica or reports progress waits for [`Reconciler::advance`], which the caller
+//! that reads the store or reports progress waits for [`Reconciler::advance`], which the caller
 //! invokes only after it has committed those pages.
 
 mod differences;
@@ -35,8 +36,8 @@ use self::responses::PageSample;
 use self::rounds::CONFIRMATION_PRIORITY;
 use self::task::{RoundKey, Task, TaskId};
 use self::topic::{ClassState, INITIAL_EVENT_LENGTH, Round, TopicState};
-use crate::path::{HolderRole, Path, Route, Topology};
-use crate::store::{Replica, SyncTime, TopicInterest};
+use crate::path::{Path, ReplicaRole, Route, Topology};
+use crate::store::{SyncStore, SyncTime, TopicInterest};
 use crate::work_table::{Limits, WorkTable};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -55,10 +56,11 @@ pub(super) enum Report {
         topic: Topic,
         class: Class,
         path: Path,
-        /// Since when two disjoint paths with complete holders have agreed with the device.
+        /// Since when two disjoint paths with complete replicas have agreed with the device.
         confirmation_time: Option<SyncTime>,
     },
-    /// The holder of `path` lacks these events of an epoch, or all of them, and no relay will supply them.
+    /// The replica of `path` lacks these events of an epoch, or all of them, and no relay will
+    /// supply them.
     Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>>, path: Path },
     /// This connection has supplied announced events, and is much faster than the edge.
     Recovered(ConnectionId),
@@ -78,13 +80,13 @@ pub(super) trait QuerySink {
 /// The fields of an `Answer` frame.
 pub(super) struct Response {
     pub is_complete: bool,
-    pub horizon: Epoch,
+    pub retention_watermark: Epoch,
     pub answer: Answer,
 }
 
 pub(super) struct Reconciler {
     pub downloaded_count: u64,
-    /// False if the holder downloads for itself, so that what it lacks is ignored.
+    /// False if the replica downloads for itself, so that what it lacks is ignored.
     pub finds_surplus: bool,
     /// Whether only comparisons and control events are requested.
     pub is_paused: bool,
@@ -92,7 +94,8 @@ pub(super) struct Reconciler {
     topics: BTreeMap<Topic, TopicState>,
     /// The classes that the edge may have skipped events of, until a round succeeds.
     unsettled: BTreeSet<(Topic, Class)>,
-    /// The topics of which a holder has named a horizon, although the directory has no retention period.
+    /// The topics of which a replica has named a retention watermark, although the directory has no
+    /// retention period.
     topics_awaiting_retention: BTreeSet<Topic>,
     /// The topics that may need a round, each with the earliest time for it.
     wakeups: BTreeMap<Topic, Time>,
@@ -110,10 +113,10 @@ pub(super) struct Reconciler {
     table: WorkTable<Task>,
     duplicate_budgets: [DuplicateBudget; 2],
     page_samples: Vec<PageSample>,
-    /// For [`Replica::record_denied_events`].
+    /// For [`SyncStore::record_denied_events`].
     denied_ids: Vec<(Topic, Vec<ShortId>)>,
     thread_tops: Vec<ThreadTop>,
-    /// Comparisons and lists of one class each, which need the replica.
+    /// Comparisons and lists of one class each, which need the store.
     deferred: Vec<(Task, Path, Response)>,
     /// The rounds whose last task has finished.
     idle_rounds: Vec<(Topic, RoundKey)>,
@@ -213,8 +216,8 @@ impl Reconciler {
         self.invalidate(new.topic, classes, None);
     }
 
-    /// Offers the topic's events to the holders again. An import does not change what those have, so
-    /// the rounds still show that the device has downloaded it all.
+    /// Offers the topic's events to the replicas again. An import does not change what those have,
+    /// so the rounds still show that the device has downloaded it all.
     pub fn record_import(&mut self, topic: Topic) {
         let Some(state) = self.topics.get_mut(&topic) else { return };
         for ClassState { plan, rounds, .. } in &mut state.classes {
@@ -248,8 +251,8 @@ impl Reconciler {
         self.invalidate(topic, &SYNCED_CLASSES, Some(connection));
     }
 
-    /// Starts a round on a path whose holder has changed according to a checkpoint.
-    pub fn compare_holder(&mut self, topic: Topic, path: Path) {
+    /// Starts a round on a path whose replica has changed according to a checkpoint.
+    pub fn compare_replica(&mut self, topic: Topic, path: Path) {
         let is_edge = self.routes().first().is_some_and(|edge| edge.connection == path.connection);
         let Some(state) = self.topics.get_mut(&topic) else { return };
         for class in SYNCED_CLASSES {
@@ -260,14 +263,14 @@ impl Reconciler {
         self.request_rounds(topic, &SYNCED_CLASSES, path, request);
     }
 
-    /// Uploads at `time` what the edge's fallback holders lack: control events, and messages from
+    /// Uploads at `time` what the edge's fallback replicas lack: control events, and messages from
     /// `first_epoch` on.
     pub fn offer_history(&mut self, topic: Topic, first_epoch: Epoch, time: Time) {
         let edge = self.routes().first().map(|route| route.connection);
         let request =
             RoundRequest { requested_epoch: Some(first_epoch), ..RoundRequest::upload_at(time) };
         for &(path, role) in self.topology.list_paths(topic).iter() {
-            if Some(path.connection) == edge && role == HolderRole::ActiveStandIn {
+            if Some(path.connection) == edge && role == ReplicaRole::ActiveFallbackReplica {
                 self.request_rounds(topic, &SYNCED_CLASSES, path, request);
             }
         }
@@ -348,7 +351,7 @@ impl Reconciler {
         self.unsettled.contains(&(topic, class))
     }
 
-    /// Returns whether two distinct holders have all of the device's events.
+    /// Returns whether two distinct replicas have all of the device's events.
     pub fn is_uploaded(&self, topic: Topic) -> bool {
         let mut classes = self.topics.get(&topic).into_iter().flat_map(|state| &state.classes);
         classes.all(|class| !class.plan.is_automatic || class.plan.is_uploaded())
@@ -398,32 +401,32 @@ impl Reconciler {
     /// [`Self::restart_rounds`]. Rounds upload only the classes before `find_published_class`.
     pub fn advance(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         sink: &mut impl QuerySink,
         find_published_class: impl Fn(Topic) -> Option<Class>,
         now: Time,
     ) -> Result<Vec<Report>, Error> {
         self.last_advance_time = now;
-        let groups = replica.get_groups_with_drafts();
-        let inbox = (!groups.is_empty()).then(|| replica.get_inbox());
+        let groups = store.get_groups_with_drafts();
+        let inbox = (!groups.is_empty()).then(|| store.get_inbox());
         self.preferred_topics = groups.iter().copied().chain(inbox).collect();
         self.run_backstop(now);
-        self.process_deferred(replica, now)?;
-        self.record_denials(replica);
-        self.continue_threads(replica)?;
+        self.process_deferred(store, now)?;
+        self.record_denials(store);
+        self.continue_threads(store)?;
         self.needs_advance = false;
         let is_responsive =
             |id| self.topology.find_route(id).is_some_and(|route| route.is_responsive);
         self.table.advance(is_responsive, now).into_iter().for_each(|task| self.requeue_task(task));
-        self.send_hedge(replica, sink, &find_published_class, now)?;
-        self.start_rounds(replica, sink, &find_published_class, 0, now)?;
+        self.send_hedge(store, sink, &find_published_class, now)?;
+        self.start_rounds(store, sink, &find_published_class, 0, now)?;
         self.dispatch_tasks(sink, true, now);
         let has_round = |topic: &Topic| self.iter_rounds(*topic, Class::Control).next().is_some();
         self.table.is_throttled =
             self.preferred_topics.iter().any(has_round) && self.table.has_active_request(0);
         self.dispatch_queries(sink, now);
         for priority in 1..=CONFIRMATION_PRIORITY {
-            self.start_rounds(replica, sink, &find_published_class, priority, now)?;
+            self.start_rounds(store, sink, &find_published_class, priority, now)?;
         }
         Ok(std::mem::take(&mut self.reports))
     }

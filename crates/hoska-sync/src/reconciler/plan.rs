@@ -1,7 +1,7 @@
 //! Decides on which paths one class of one topic is compared next.
 //!
 //! Every connection needs one round after its subscription, and two disjoint paths with complete
-//! holders must agree with the device. Where that is impossible, every path gets a round.
+//! replicas must agree with the device. Where that is impossible, every path gets a round.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,13 +11,13 @@ use rand::rngs::StdRng;
 
 use super::topic::Round;
 use crate::backoff::Backoff;
-use crate::path::{HolderRole, Path};
+use crate::path::{Path, ReplicaRole};
 use crate::store::SyncTime;
 use crate::{ConnectionId, Time};
 
 const FAILURE_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(100), max: Duration::from_secs(4) };
-/// A holder may lack an event only because it is in flight, and every member sees the same gap.
+/// A replica may lack an event only because it is in flight, and every member sees the same gap.
 /// After this delay, most find that it has been filled.
 const UPLOAD_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(3), max: Duration::from_secs(300) };
@@ -33,9 +33,9 @@ enum Outcome {
 #[derive(Clone, Copy, Default)]
 pub(super) struct RoundRequest {
     pub is_due: bool,
-    /// When a round uploads what the holder still lacks.
+    /// When a round uploads what the replica still lacks.
     pub upload_time: Option<Time>,
-    /// The lowest epoch of messages that a member has asked to have uploaded to a fallback holder.
+    /// The lowest epoch of messages that a member has asked to have uploaded to a fallback replica.
     pub requested_epoch: Option<Epoch>,
 }
 
@@ -67,7 +67,7 @@ impl Plan {
         self.outcomes.retain(|path, _| !is_selected(path.connection));
     }
 
-    /// Repeats the finished rounds and those on `running_paths`, whose holders may lack an import.
+    /// Repeats the finished rounds and those on `running_paths`, whose replicas may lack an import.
     pub fn record_import(&mut self, running_paths: impl Iterator<Item = Path>) {
         self.is_automatic = true;
         self.upload_counts.clear();
@@ -82,7 +82,7 @@ impl Plan {
         paths.into_iter().for_each(|path| self.request_round(path, request));
     }
 
-    /// Forgets the rounds through `connection` whose holders were complete, and may no longer be.
+    /// Forgets the rounds through `connection` whose replicas were complete, and may no longer be.
     pub fn forget_complete(&mut self, connection: ConnectionId) {
         self.outcomes.retain(|path, outcome| {
             path.connection != connection
@@ -127,11 +127,11 @@ impl Plan {
     }
 
     /// Lists the needed rounds among `paths`, each with its earliest time, best first. The rounds on
-    /// `pending_paths` are expected to reach complete holders. Without a confirmation, one path is
+    /// `pending_paths` are expected to reach complete replicas. Without a confirmation, one path is
     /// compared again at `repetition_time`. With `is_exhaustive`, every path needs an outcome.
     pub fn list_rounds(
         &self,
-        paths: &[(Path, HolderRole)],
+        paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
         relay_count: usize,
         repetition_time: Time,
@@ -142,8 +142,9 @@ impl Plan {
         let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
         let is_confirmed = has_confirmation(expected_paths.clone(), relay_count);
         let has_two_routes = paths.iter().any(|(path, _)| path.connection != paths[0].0.connection);
-        let has_confirming_path = (paths.iter())
-            .any(|&(path, role)| role == HolderRole::Home && would_confirm(path) && is_new(path));
+        let has_confirming_path = (paths.iter()).any(|&(path, role)| {
+            role == ReplicaRole::Primary && would_confirm(path) && is_new(path)
+        });
         let get_automatic_time = |path: Path| {
             let is_on_connection = |other: Path| other.connection == path.connection;
             if (is_new(path) && !expected_paths.clone().any(is_on_connection))
@@ -194,8 +195,9 @@ impl Plan {
     }
 
     pub fn record_success(&mut self, round: &Round, now: Time) {
-        let &Round { path, is_holder_complete: is_complete, has_surplus, start_time, .. } = round;
-        // What has made one home incomplete, such as a cut link, usually affects the others too.
+        let &Round { path, is_replica_complete: is_complete, has_surplus, start_time, .. } = round;
+        // What has made one primary replica incomplete, such as a cut link, usually affects the
+        // others too.
         if !is_complete && self.iter_complete().any(|other| other == path) {
             self.forget_complete(path.connection);
         }
@@ -218,18 +220,20 @@ impl Plan {
         self.outcomes.insert(path, Outcome::Failed { count, start_time, retry_time });
     }
 
-    /// Returns whether `path` leads through another relay to a holder that has finished a direct round.
+    /// Returns whether `path` leads through another relay to a replica that has finished a direct
+    /// round.
     pub fn is_redundant(&self, path: Path) -> bool {
         let mut finished_paths = self.iter_start_times().map(|(other, _)| other);
-        path.relay != path.holder
-            && finished_paths.any(|other| other.relay == path.holder && other.holder == path.holder)
+        path.relay != path.replica
+            && finished_paths
+                .any(|other| other.relay == path.replica && other.replica == path.replica)
     }
 
     pub fn has_outcome(&self, path: Path) -> bool {
         self.outcomes.contains_key(&path)
     }
 
-    /// Returns whether `path` has failed or has led to a holder that may lack events.
+    /// Returns whether `path` has failed or has led to a replica that may lack events.
     pub fn is_deficient(&self, path: Path) -> bool {
         self.has_outcome(path) && self.iter_complete().all(|other| other != path)
     }
@@ -268,7 +272,7 @@ impl Plan {
         })
     }
 
-    /// Returns whether two disjoint paths have found all of the device's events at their holders.
+    /// Returns whether two disjoint paths have found all of the device's events at their replicas.
     pub fn is_uploaded(&self) -> bool {
         has_disjoint_pair(self.iter_finished(|_, has_surplus| !has_surplus))
     }

@@ -7,7 +7,7 @@ use hoska_wire::{Class, Topic};
 
 use super::{QuerySink, Reconciler};
 use crate::path::Path;
-use crate::store::{Replica, SyncTime};
+use crate::store::{SyncStore, SyncTime};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
@@ -21,11 +21,12 @@ impl Reconciler {
         }
     }
 
-    /// Repeats the finished rounds that have not asked their holders for every unopened key. Any copy
-    /// satisfies a plain fetch, so one relay could answer each with a copy that lacks the wrap.
-    pub fn request_wraps(&mut self, replica: &mut impl Replica, topic: Topic) -> Result<(), Error> {
+    /// Repeats the finished rounds that have not asked their replicas for every unopened key. Any
+    /// copy satisfies a plain fetch, so one relay could answer each with a copy that lacks the
+    /// wrap.
+    pub fn request_wraps(&mut self, store: &mut impl SyncStore, topic: Topic) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&topic) else { return Ok(()) };
-        let (ids, control) = (replica.list_unopened_keys(topic)?, &mut state[Class::Control]);
+        let (ids, control) = (store.list_unopened_keys(topic)?, &mut state[Class::Control]);
         let lacks_request = |path: &Path| {
             let fetched_keys = control.fetched_keys.get(path);
             ids.iter().any(|id| !fetched_keys.is_some_and(|keys| keys.contains(id)))
@@ -39,14 +40,14 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Requests the unopened keys again, because their holders may have obtained the wraps since.
-    pub fn repeat_wrap_requests(&mut self, replica: &mut impl Replica) -> Result<(), Error> {
+    /// Requests the unopened keys again, because their replicas may have obtained the wraps since.
+    pub fn repeat_wrap_requests(&mut self, store: &mut impl SyncStore) -> Result<(), Error> {
         let mut topics = Vec::new();
         for (topic, state) in &mut self.topics {
             let fetched_keys = std::mem::take(&mut state[Class::Control].fetched_keys);
             topics.extend(fetched_keys.values().any(|ids| !ids.is_empty()).then_some(*topic));
         }
-        topics.into_iter().try_for_each(|topic| self.request_wraps(replica, topic))
+        topics.into_iter().try_for_each(|topic| self.request_wraps(store, topic))
     }
 
     /// Returns whether drafts wait for the control events of `topic`.
@@ -57,11 +58,11 @@ impl Reconciler {
     /// Starts the due rounds of those topics alone. They upload nothing.
     pub fn start_preferred_rounds(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         sink: &mut impl QuerySink,
         now: Time,
     ) -> Result<(), Error> {
-        self.start_rounds(replica, sink, &|_| Some(Class::Control), 0, now)
+        self.start_rounds(store, sink, &|_| Some(Class::Control), 0, now)
     }
 
     /// Compares the control events of `topics` on all paths at once.
@@ -83,7 +84,8 @@ impl Reconciler {
             .collect()
     }
 
-    /// Returns whether a round downloads control events from a holder that has not answered directly.
+    /// Returns whether a round downloads control events from a replica that has not answered
+    /// directly.
     pub fn is_downloading_controls(&self, topic: Topic) -> bool {
         let plan = self.topics.get(&topic).map(|state| &state[Class::Control].plan);
         self.iter_pending(topic, Class::Control).any(|round| {

@@ -12,7 +12,7 @@ use super::{Reconciler, Report, Response};
 use crate::Time;
 use crate::backoff::draw_retry_delay;
 use crate::path::Path;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::work_table::{Priority, Request, RequestKey};
 use hoska_base::Error;
 use hoska_base::thread_pool::map_in_parallel;
@@ -85,7 +85,7 @@ impl Reconciler {
                     self.reports.push(Report::Recovered(path.connection));
                 }
                 self.record_thread(&task, fetch, &envelopes);
-                if response.is_complete && response.horizon > 0 {
+                if response.is_complete && response.retention_watermark > 0 {
                     self.denied_ids.push((task.topic, missing_ids.clone()));
                 }
                 // A negative answer completes nothing: the next path is asked.
@@ -175,7 +175,7 @@ impl Reconciler {
             .is_some()
     }
 
-    /// Returns whether a page or list of `event_count` events completes a read. Another holder may
+    /// Returns whether a page or list of `event_count` events completes a read. Another replica may
     /// lack some of the range, so the round then has to be repeated.
     pub(super) fn accept_read(
         &mut self,
@@ -186,7 +186,7 @@ impl Reconciler {
     ) -> bool {
         let Some(round) = self.find_round_mut(task.topic, task.round) else { return false };
         if round.path == path {
-            round.is_holder_complete &= is_complete;
+            round.is_replica_complete &= is_complete;
             round.empty_page_count += u32::from(event_count == 0);
             return true;
         }
@@ -219,9 +219,9 @@ impl Reconciler {
 
     /// Ends the rounds whose reads keep supplying known events, which a relay could do forever.
     /// Call it before committing the pages.
-    pub fn check_pages(&mut self, replica: &mut impl Replica, now: Time) -> Result<(), Error> {
+    pub fn check_pages(&mut self, store: &mut impl SyncStore, now: Time) -> Result<(), Error> {
         for (task, path, last_id) in std::mem::take(&mut self.page_samples) {
-            if replica.filter_unknown(vec![last_id])?.is_empty()
+            if store.filter_unknown(vec![last_id])?.is_empty()
                 && let Some(round) = self.find_round_mut(task.topic, task.round)
             {
                 round.known_page_count += 1;
@@ -234,7 +234,7 @@ impl Reconciler {
     }
 }
 
-/// Returns `None` if no correct holder gives this answer.
+/// Returns `None` if no correct replica gives this answer.
 fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
     match (&task.work, answer) {
         (

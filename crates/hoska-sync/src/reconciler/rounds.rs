@@ -13,7 +13,7 @@ use super::topic::{ClassState, Round};
 use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
 use crate::Time;
 use crate::path::Path;
-use crate::store::Replica;
+use crate::store::SyncStore;
 use crate::work_table::{Priority, RequestKey};
 use hoska_base::Error;
 
@@ -55,14 +55,14 @@ impl Reconciler {
     /// Starts the due rounds up to `priority` for which there is room.
     pub(super) fn start_rounds(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         sink: &mut impl QuerySink,
         find_published_class: &impl Fn(Topic) -> Option<Class>,
         priority: Priority,
         now: Time,
     ) -> Result<(), Error> {
         let topics = self.wakeups.iter().filter(|(_, time)| **time <= now).map(|(topic, _)| *topic);
-        let (mut topics, inbox) = (Vec::from_iter(topics), replica.get_inbox());
+        let (mut topics, inbox) = (Vec::from_iter(topics), store.get_inbox());
         // The drafts of every group wait for the inbox.
         topics.sort_by_key(|topic| *topic != inbox || self.preferred_topics.is_empty());
         for topic in topics {
@@ -75,7 +75,7 @@ impl Reconciler {
                 let Some(path) = path.filter(|path| self.table.has_room(*path, priority)) else {
                     break;
                 };
-                self.start_round(replica, sink, (topic, path), published_class, None, now)?;
+                self.start_round(store, sink, (topic, path), published_class, None, now)?;
             }
         }
         Ok(())
@@ -180,7 +180,7 @@ impl Reconciler {
     /// Starts the rounds of all classes that are due on `path`. They share their first comparison.
     pub(super) fn start_round(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         sink: &mut impl QuerySink,
         (topic, path): (Topic, Path),
         published_class: Option<Class>,
@@ -200,7 +200,7 @@ impl Reconciler {
             state.schedule_repetition(&mut self.rng, now);
         }
         for class in classes {
-            let comparisons = state.list_comparisons(replica, class)?;
+            let comparisons = state.list_comparisons(store, class)?;
             if comparisons.is_empty() {
                 state[class].plan = Default::default();
                 self.unsettled.remove(&(topic, class));
@@ -209,7 +209,7 @@ impl Reconciler {
             let request = state[class].plan.take_request(path, now);
             let may_upload = published_class.is_none_or(|other| class < other)
                 && (state.interest.has_imports || request.upload_time.is_some());
-            let round = Round::new(path, role, request, may_upload, replica.read_clock());
+            let round = Round::new(path, role, request, may_upload, store.read_clock());
             state[class].rounds.insert(path, round);
             ranges.extend(comparisons);
         }
@@ -287,10 +287,10 @@ impl Reconciler {
     /// Ends a round whose tasks have finished and whose pages are committed.
     ///
     /// A key event without the device's wrap has the same ID as an intact copy, and hides the removals
-    /// under it. So a round of control events first fetches those from its own holder.
+    /// under it. So a round of control events first fetches those from its own replica.
     pub(super) fn finish_round(
         &mut self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         topic: Topic,
         key @ (class, path): RoundKey,
         now: Time,
@@ -303,7 +303,7 @@ impl Reconciler {
         let round = rounds.get_mut(&path).filter(|round| round.open_tasks.is_empty());
         let Some(Round { requested_keys, .. }) = round else { return Ok(()) };
         if class == Class::Control && is_downloaded {
-            let unopened_keys = BTreeSet::from_iter(replica.list_unopened_keys(topic)?);
+            let unopened_keys = BTreeSet::from_iter(store.list_unopened_keys(topic)?);
             let fetched_keys = fetched_keys.entry(path).or_default();
             // A key that has opened can reveal further ones. Forged keys open nothing, so they cannot
             // prolong the round.
@@ -323,9 +323,9 @@ impl Reconciler {
         }
         let Some(mut round) = state[class].rounds.remove(&path) else { return Ok(()) };
         if !round.is_exact
-            && let Some(expected) = round.holder_fingerprint
+            && let Some(expected) = round.replica_fingerprint
         {
-            let comparisons = state.list_comparisons(replica, class)?;
+            let comparisons = state.list_comparisons(store, class)?;
             round.is_exact = comparisons.first().is_some_and(|(_, own)| *own == expected);
         }
         state[class].was_inexact = !round.is_exact;
@@ -351,7 +351,7 @@ impl Reconciler {
         self.reports.push(Report::Finished { topic, class, path, confirmation_time });
         // A missing secret shows only once a message waits for it.
         if class != Class::Control && round.has_differences() {
-            self.request_wraps(replica, topic)?;
+            self.request_wraps(store, topic)?;
         }
         Ok(())
     }

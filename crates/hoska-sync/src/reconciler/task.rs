@@ -58,7 +58,7 @@ pub(super) enum Work {
     ListTombstones(TombstoneListing),
     Read(Read),
     Fetch(Fetch),
-    /// Asks the round's own holder for key events whose stored copies lack the device's wrap.
+    /// Asks the round's own replica for key events whose stored copies lack the device's wrap.
     FetchWraps(Vec<ShortId>),
 }
 
@@ -66,7 +66,7 @@ pub(super) enum Work {
 #[derive(Clone, Copy)]
 pub(super) struct Read {
     pub range: Range,
-    /// Holders store events in nearly the same order, so at another one it is a good guess.
+    /// Replicas store events in nearly the same order, so at another one it is a good guess.
     pub skip: u64,
     pub end: Option<u64>,
     pub expected_count: u64,
@@ -83,11 +83,11 @@ pub(super) struct Listing {
     pub skip: u64,
     /// Whether the device may lack events before `skip`.
     pub is_guess: bool,
-    /// The holder's count of the epoch when it was compared.
+    /// The replica's count of the epoch when it was compared.
     pub expected_count: u64,
     /// The device's events when the list began.
     pub digest: Digest,
-    /// The device's events that the holder has not listed so far.
+    /// The device's events that the replica has not listed so far.
     pub unlisted: BTreeMap<ShortId, EventId>,
 }
 
@@ -114,8 +114,8 @@ pub(super) struct Fetch {
     pub tried_paths: Vec<Path>,
     /// The connection that has named them, if the edge should have delivered them.
     pub announcer: Option<ConnectionId>,
-    /// A relay to ask besides the topic's usual holders.
-    pub extra_holder: Option<RelayId>,
+    /// A relay to ask besides the topic's usual replicas.
+    pub extra_replica: Option<RelayId>,
     /// Whether all paths have been asked before, so that the events may not exist.
     pub is_repeated: bool,
     /// Shared by the parts of one single fetch.
@@ -136,7 +136,7 @@ impl Fetch {
         let has_tried =
             |is_similar: &dyn Fn(&Path) -> bool| self.tried_paths.iter().any(is_similar);
         let is_redundant = self.is_repeated
-            && has_tried(&|other| other.holder == path.holder)
+            && has_tried(&|other| other.replica == path.replica)
             && has_tried(&|other| other.connection == path.connection);
         !is_redundant && !self.tried_paths.contains(&path)
     }

@@ -1,4 +1,4 @@
-//! The rounds of one topic. A round brings one class into agreement with one path's holder.
+//! The rounds of one topic. A round brings one class into agreement with one path's replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use super::plan::{Plan, RoundRequest};
 use super::task::TaskId;
 use crate::backoff::Backoff;
-use crate::path::{HolderRole, Path};
-use crate::store::{Replica, SyncTime, TopicInterest, TopicMode};
+use crate::path::{Path, ReplicaRole};
+use crate::store::{SyncStore, SyncTime, TopicInterest, TopicMode};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
 
@@ -25,8 +25,8 @@ const REPETITION_BACKOFF: Backoff =
 pub(super) struct Round {
     /// The path that compares. Any path may download what that finds.
     pub path: Path,
-    pub role: HolderRole,
-    /// Its holder answers from a later state.
+    pub role: ReplicaRole,
+    /// Its replica answers from a later state.
     pub start_time: SyncTime,
     /// The request that it serves, which is restored unless it succeeds.
     pub request: RoundRequest,
@@ -42,20 +42,20 @@ pub(super) struct Round {
     /// The pages of reads that have brought nothing new.
     pub known_page_count: u32,
     pub empty_page_count: u32,
-    /// False once the device may lack events of the holder although all tasks have succeeded.
+    /// False once the device may lack events of the replica although all tasks have succeeded.
     pub is_exact: bool,
-    /// The holder's events of the downloaded epochs, if the device had a prefix of them.
-    pub holder_fingerprint: Option<Fingerprint>,
+    /// The replica's events of the downloaded epochs, if the device had a prefix of them.
+    pub replica_fingerprint: Option<Fingerprint>,
     /// Whether the connection has asked for a new round since this one started.
     pub is_outdated: bool,
-    pub is_holder_complete: bool,
+    pub is_replica_complete: bool,
     /// When an answer last led to a further task.
     pub difference_time: Option<Time>,
     /// Whether its path has left a query unanswered. It continues, but nothing relies on it.
     pub is_stalled: bool,
-    /// Whether the holder lacks events that the device has.
+    /// Whether the replica lacks events that the device has.
     pub has_surplus: bool,
-    /// The holder has deleted the lower epochs on purpose, or no member has asked for them.
+    /// The replica has deleted the lower epochs on purpose, or no member has asked for them.
     pub first_uploaded_epoch: Epoch,
     /// The events that it has reported for upload.
     pub uploaded_count: u64,
@@ -64,7 +64,7 @@ pub(super) struct Round {
 impl Round {
     pub fn new(
         path: Path,
-        role: HolderRole,
+        role: ReplicaRole,
         request: RoundRequest,
         may_upload: bool,
         start_time: SyncTime,
@@ -82,9 +82,9 @@ impl Round {
             known_page_count: 0,
             empty_page_count: 0,
             is_exact: true,
-            holder_fingerprint: None,
+            replica_fingerprint: None,
             is_outdated: false,
-            is_holder_complete: true,
+            is_replica_complete: true,
             difference_time: None,
             is_stalled: false,
             has_surplus: false,
@@ -101,17 +101,20 @@ impl Round {
         self.open_tasks.values().any(|is_download| *is_download)
     }
 
-    /// Returns whether the holder should get the events that it lacks. An incomplete home copies
-    /// them from a complete one if it can. A fallback holder starts empty, and gets history on request.
+    /// Returns whether the replica should get the events that it lacks. An incomplete primary
+    /// replica copies them from a complete one if it can. A fallback replica starts empty, and gets
+    /// history on request.
     pub fn accepts_uploads(&self, plan: &Plan, has_imports: bool) -> bool {
         match self.role {
-            HolderRole::Home => {
+            ReplicaRole::Primary => {
                 has_imports
-                    || self.is_holder_complete
+                    || self.is_replica_complete
                     || !plan.has_complete_path(self.path.connection)
             }
-            HolderRole::ActiveStandIn => has_imports || self.request.requested_epoch.is_some(),
-            HolderRole::IdleStandIn => false,
+            ReplicaRole::ActiveFallbackReplica => {
+                has_imports || self.request.requested_epoch.is_some()
+            }
+            ReplicaRole::IdleFallbackReplica => false,
         }
     }
 }
@@ -121,9 +124,10 @@ pub(super) struct ClassState {
     pub plan: Plan,
     /// At most one of them downloads at a time, so two paths never supply the same backlog.
     pub rounds: BTreeMap<Path, Round>,
-    /// The key events that the last round on each path has left unopened, although it had its holder's copy.
+    /// The key events that the last round on each path has left unopened, although it had its
+    /// replica's copy.
     pub fetched_keys: BTreeMap<Path, BTreeSet<EventId>>,
-    /// Recent subsets of the device's events that holders have listed, newest first.
+    /// Recent subsets of the device's events that replicas have listed, newest first.
     pub known_subsets: Vec<Fingerprint>,
     /// Whether the last round has downloaded a backlog and must be repeated.
     pub was_inexact: bool,
@@ -145,12 +149,12 @@ pub(super) struct TopicState {
     /// Control events, which can be much longer, are first.
     pub event_lengths: [usize; 2],
     /// The expired epochs below this one have been listed.
-    pub listed_horizon: Epoch,
+    pub listed_retention_watermark: Epoch,
     /// When the classes without a confirmation are compared again.
     pub repetition_time: Time,
     repetition_count: u32,
-    /// While the topic has imports, the uploaded events with two receipts. A full holder never gets them.
-    /// Each is an event of the store, whose size bounds this set.
+    /// While the topic has imports, the uploaded events with two receipts. A full replica never
+    /// gets them. Each is an event of the store, whose size bounds this set.
     pub saved_ids: BTreeSet<ShortId>,
 }
 
@@ -174,7 +178,7 @@ impl TopicState {
             interest,
             classes: Default::default(),
             event_lengths: [INITIAL_EVENT_LENGTH; 2],
-            listed_horizon: 0,
+            listed_retention_watermark: 0,
             repetition_time: Time::ZERO,
             repetition_count: 0,
             saved_ids: BTreeSet::new(),
@@ -194,7 +198,7 @@ impl TopicState {
         now: Time,
     ) {
         for ClassState { plan, rounds, fetched_keys, .. } in &mut self.classes {
-            // What an interrupted round has found is probably at the other holders too.
+            // What an interrupted round has found is probably at the other replicas too.
             let interrupted = rounds.extract_if(.., |path, _| !is_open(path.connection));
             let has_differences =
                 interrupted.filter(|(_, round)| round.has_differences()).count() > 0;
@@ -206,7 +210,7 @@ impl TopicState {
         let scheduled_time =
             if self.repetition_time > now { self.repetition_time } else { Time::MAX };
         // The backoff starts with the first round of the next connection.
-        (self.listed_horizon, self.repetition_count) = (0, 0);
+        (self.listed_retention_watermark, self.repetition_count) = (0, 0);
         // Connections that keep closing must not postpone it forever.
         self.repetition_time = scheduled_time.min(now + REPETITION_BACKOFF.draw_delay(0, rng));
     }
@@ -217,14 +221,14 @@ impl TopicState {
             Class::Control => &self.interest.control_epochs,
             _ => self.interest.message_epochs.as_ref()?,
         };
-        let is_downloaded = class != Class::Bulk && self.interest.mode != TopicMode::Carried;
+        let is_downloaded = class != Class::Bulk && self.interest.mode != TopicMode::Forwarded;
         (is_downloaded && !epochs.is_empty()).then(|| to_range(class, epochs))
     }
 
     /// Lists the ranges of a round's first comparison, with the device's fingerprints.
     pub fn list_comparisons(
         &self,
-        replica: &mut impl Replica,
+        store: &mut impl SyncStore,
         class: Class,
     ) -> Result<Vec<(Range, Fingerprint)>, Error> {
         let (downloaded, uploaded) =
@@ -232,7 +236,7 @@ impl TopicState {
         if downloaded.is_none() && uploaded.is_empty() {
             return Ok(Vec::new());
         }
-        let digests = replica.list_digests(self.interest.topic, class)?;
+        let digests = store.list_digests(self.interest.topic, class)?;
         let compare =
             |range| (range, sum_digests(select_digests(&digests, range)).to_fingerprint());
         let uploads = uploaded.into_iter().map(compare).filter(|(_, ours)| ours.count > 0);

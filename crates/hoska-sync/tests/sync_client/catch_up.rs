@@ -28,7 +28,7 @@ fn backlog_fills_the_link_and_is_downloaded_once() {
         println!("{profile:?}: {elapsed:?} for a link time of {link_time:?}");
         assert!(elapsed <= link_time * 5 / 4 + Duration::from_secs(2));
         world.run_for(PROMISE);
-        assert_eq!(world.devices[device].replica.duplicate_count, 0);
+        assert_eq!(world.devices[device].store.duplicate_count, 0);
         assert!(world.get_connectivity(device).is_caught_up);
     }
 }
@@ -42,15 +42,15 @@ fn control_and_urgent_events_precede_messages_and_new_messages_precede_old_ones(
     let device = world.add_device(LinkProfile::SLOW, &[history.topic]);
     world.wait_for_history(device, &history, 10 * PROMISE);
 
-    let replica = &world.devices[device].replica;
+    let store = &world.devices[device].store;
     let list_times = |class| -> Vec<_> {
         let events = history.events.iter().filter(|event| event.header().class == class);
-        events.map(|event| replica.get_arrival_time(event)).collect()
+        events.map(|event| store.get_arrival_time(event)).collect()
     };
     let message_times = list_times(Class::Message);
     let first_message_time = *message_times.iter().min().unwrap();
     assert!(list_times(Class::Control).iter().all(|time| *time <= first_message_time));
-    assert!(replica.get_arrival_time(&urgent) <= first_message_time);
+    assert!(store.get_arrival_time(&urgent) <= first_message_time);
     assert!(message_times.last() < message_times.first());
     assert!(message_times[message_times.len() - 1] < first_message_time + Duration::from_secs(2));
 }
@@ -63,9 +63,9 @@ fn live_message_does_not_wait_for_a_backlog_on_a_slow_link() {
     for _ in 0..10 {
         world.run_for(Duration::from_secs(3));
         let message = history.add_messages(1);
-        world.get_replica(sender).queue_uploads(&message);
+        world.get_store(sender).queue_uploads(&message);
         let latency =
-            world.run_until(PROMISE, |world| world.devices[device].replica.has_events(&message));
+            world.run_until(PROMISE, |world| world.devices[device].store.has_events(&message));
         println!("live latency {latency:?}");
         assert!(latency < Duration::from_secs(1));
     }
@@ -90,7 +90,7 @@ fn any_subset_is_completed_without_downloading_what_the_device_has() {
         let kept: Vec<Envelope> =
             events.filter(|(index, _)| is_kept(*index)).map(|it| it.1.clone()).collect();
         let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-        world.get_replica(device).store_events(&kept);
+        world.get_store(device).store_events(&kept);
         let elapsed = world.wait_for_history(device, &history, PROMISE);
         world.run_for(PROMISE);
         let received_bytes = world.get_connectivity(device).received_bytes;
@@ -98,7 +98,7 @@ fn any_subset_is_completed_without_downloading_what_the_device_has() {
             "{} missing: {elapsed:?}, {received_bytes} bytes",
             history.events.len() - kept.len()
         );
-        assert_eq!(world.devices[device].replica.duplicate_count, 0);
+        assert_eq!(world.devices[device].store.duplicate_count, 0);
     }
 }
 
@@ -109,14 +109,13 @@ fn hundred_quiet_topics_are_confirmed_soon_after_the_handshakes() {
     let topics: Vec<_> = histories.iter().map(|history| history.topic).collect();
     let events: Vec<_> = histories.into_iter().flat_map(|history| history.events).collect();
     let sender = world.add_device(LinkProfile::FAST, &[]);
-    world.get_replica(sender).queue_uploads(&events);
+    world.get_store(sender).queue_uploads(&events);
     world.wait_until_saved(sender, PROMISE);
     for (profile, limit_ms) in [(LinkProfile::REFERENCE, 350), (LinkProfile::SLOW, 5_000)] {
         let device = world.add_device(profile, &topics);
-        world.get_replica(device).store_events(&events);
-        let elapsed = world.run_until(PROMISE, |world| {
-            world.devices[device].replica.confirmed_topics.len() == 100
-        });
+        world.get_store(device).store_events(&events);
+        let elapsed = world
+            .run_until(PROMISE, |world| world.devices[device].store.confirmed_topics.len() == 100);
         world.run_for(PROMISE);
         println!("{profile:?}: synced after {elapsed:?}; {:?}", world.get_connectivity(device));
         assert!(elapsed <= Duration::from_millis(limit_ms));
@@ -130,13 +129,13 @@ fn topic_is_synced_only_while_connected_and_after_its_control_events_are_stored(
     let unknown_topic = History::new(2, 0).topic;
     world.add_sender(&history);
     let device = world.add_device(LinkProfile::SLOW, &[history.topic, unknown_topic]);
-    world.run_until(PROMISE, |world| world.devices[device].replica.synced_topics.len() == 2);
+    world.run_until(PROMISE, |world| world.devices[device].store.synced_topics.len() == 2);
     let control: Vec<_> =
         history.events.iter().filter(|it| it.header().class == Class::Control).cloned().collect();
-    assert!(world.devices[device].replica.has_events(&control));
+    assert!(world.devices[device].store.has_events(&control));
 
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
-    world.run_until(PROMISE, |world| world.devices[device].replica.synced_topics.is_empty());
+    world.run_until(PROMISE, |world| world.devices[device].store.synced_topics.is_empty());
 }
 
 #[test]
@@ -144,19 +143,19 @@ fn full_disk_loses_neither_arrivals_nor_receipts() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     let device = world.add_member(LinkProfile::REFERENCE, &history);
-    world.get_replica(device).queue_uploads(&history.add_messages(5));
-    world.get_replica(device).is_disk_full = true;
+    world.get_store(device).queue_uploads(&history.add_messages(5));
+    world.get_store(device).is_disk_full = true;
     history.rotate_key();
-    world.get_replica(sender).queue_uploads(&history.events[history.events.len() - 1..]);
-    world.get_replica(sender).queue_uploads(&history.add_messages(700));
+    world.get_store(sender).queue_uploads(&history.events[history.events.len() - 1..]);
+    world.get_store(sender).queue_uploads(&history.add_messages(700));
     world.run_for(PROMISE);
     assert!(world.get_connectivity(device).last_error.is_some());
-    assert!(world.devices[device].replica.synced_topics.is_empty());
+    assert!(world.devices[device].store.synced_topics.is_empty());
 
-    world.get_replica(device).is_disk_full = false;
+    world.get_store(device).is_disk_full = false;
     world.wait_for_history(device, &history, PROMISE);
     world.wait_until_saved(device, PROMISE);
-    assert!(world.devices[device].replica.synced_topics.contains(&history.topic));
+    assert!(world.devices[device].store.synced_topics.contains(&history.topic));
 }
 
 #[test]
@@ -164,19 +163,19 @@ fn full_store_stays_synced_and_retries_its_messages_with_backoff() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     let device = world.add_member(LinkProfile::REFERENCE, &history);
-    world.get_replica(device).is_disk_full = true;
-    world.get_replica(sender).queue_uploads(&history.add_messages(400));
+    world.get_store(device).is_disk_full = true;
+    world.get_store(sender).queue_uploads(&history.add_messages(400));
     world.run_for(2 * PROMISE);
     let received_bytes = world.get_connectivity(device).received_bytes;
     world.run_for(6 * PROMISE);
     let length = world.get_connectivity(device).received_bytes - received_bytes;
     assert!(length < 60 * 20_000, "{length}");
-    assert!(world.devices[device].replica.synced_topics.contains(&history.topic));
+    assert!(world.devices[device].store.synced_topics.contains(&history.topic));
 
-    world.get_replica(device).is_disk_full = false;
+    world.get_store(device).is_disk_full = false;
     world.wait_for_history(device, &history, PROMISE);
     world.run_until(PROMISE, |world| {
-        world.devices[device].replica.confirmed_topics.contains(&history.topic)
+        world.devices[device].store.confirmed_topics.contains(&history.topic)
     });
 }
 
@@ -185,13 +184,13 @@ fn archived_topic_is_downloaded_but_not_followed() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     let device = world.add_member(LinkProfile::REFERENCE, &history);
-    world.get_replica(device).set_topic(history.topic, TopicMode::Archived);
+    world.get_store(device).set_topic(history.topic, TopicMode::Archived);
     world.run_for(PROMISE);
     let message = history.add_messages(1);
-    world.get_replica(sender).queue_uploads(&message);
+    world.get_store(sender).queue_uploads(&message);
     world.run_for(PROMISE);
-    assert!(!world.devices[device].replica.has_events(&message));
-    assert!(world.devices[device].replica.synced_topics.is_empty());
+    assert!(!world.devices[device].store.has_events(&message));
+    assert!(world.devices[device].store.synced_topics.is_empty());
 }
 
 #[test]
@@ -202,31 +201,31 @@ fn bulk_events_arrive_only_on_request_and_broadcasts_reach_subscribers() {
     let (device, topic) =
         (world.add_device(LinkProfile::REFERENCE, &[history.topic]), history.topic);
     world.run_for(PROMISE);
-    assert!(!world.devices[device].replica.has_events(&chunk));
+    assert!(!world.devices[device].store.has_events(&chunk));
 
-    world.get_replica(device).requests = vec![
+    world.get_store(device).requests = vec![
         Request::Fetch { topic, ids: vec![chunk[0].id()], attempt: 1 },
         Request::Broadcast { topic, payload: "request".into() },
     ];
     world.wait_for_history(device, &history, PROMISE);
     // One copy comes through the edge and one through the standby.
-    world.run_until(PROMISE, |world| world.devices[sender].replica.broadcasts == [b"request"; 2]);
+    world.run_until(PROMISE, |world| world.devices[sender].store.broadcasts == [b"request"; 2]);
 }
 
 #[test]
 fn short_connections_count_toward_a_backoff_and_each_expedites_the_requests() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-    world.get_replica(device).backoff = Some(Duration::from_secs(100));
+    world.get_store(device).backoff = Some(Duration::from_secs(100));
     for connection_count in 1..=4 {
-        assert!(world.get_replica(device).backoff.is_some());
+        assert!(world.get_store(device).backoff.is_some());
         world.run_for(Duration::from_secs(30));
-        assert_eq!(world.get_replica(device).expedite_count, connection_count);
+        assert_eq!(world.get_store(device).expedite_count, connection_count);
         world.set_offline(device, true);
         world.run_for(Duration::from_secs(200));
         world.set_offline(device, false);
     }
-    assert_eq!(world.get_replica(device).backoff, None);
+    assert_eq!(world.get_store(device).backoff, None);
 }
 
 #[test]
@@ -243,12 +242,12 @@ fn members_are_asked_only_for_events_that_a_relay_has_denied() {
         hoska_group::Request { kind, requester, attempt: 0, ids, introduction }.encode()
     };
     for ids in [vec![lost_id], chunks.iter().map(Envelope::id).collect()] {
-        world.get_replica(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
+        world.get_store(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
         world.run_for(Duration::from_secs(2));
     }
-    assert!(!world.get_replica(device).has_events(&chunks[199..]));
+    assert!(!world.get_store(device).has_events(&chunks[199..]));
     let payload = build_request(vec![queued_id, lost_id]).into();
-    world.get_replica(device).requests = vec![Request::Broadcast { topic, payload }];
-    world.run_until(PROMISE, |world| !world.devices[sender].replica.broadcasts.is_empty());
-    assert_eq!(world.devices[sender].replica.broadcasts[0], build_request(vec![lost_id]));
+    world.get_store(device).requests = vec![Request::Broadcast { topic, payload }];
+    world.run_until(PROMISE, |world| !world.devices[sender].store.broadcasts.is_empty());
+    assert_eq!(world.devices[sender].store.broadcasts[0], build_request(vec![lost_id]));
 }

@@ -19,13 +19,13 @@ fn measure_failover(profile: LinkProfile, delay: Duration) -> Duration {
     world.run_for(delay);
     let edge = world.find_edge(device);
     world.relays[edge].is_silent = true;
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     let latency = world.wait_for_history(device, &history, PROMISE);
     world.run_for(PROMISE);
     let connectivity = world.get_connectivity(device);
     assert_eq!(connectivity.failover_count, 1);
     assert!(connectivity.standby.is_some() && connectivity.is_caught_up, "{connectivity:?}");
-    assert!(world.devices[device].replica.duplicate_count <= 1);
+    assert!(world.devices[device].store.duplicate_count <= 1);
     latency
 }
 
@@ -63,7 +63,7 @@ fn device_recovers_when_its_edge_and_standby_fail_together() {
         let index = world.find_relay(id);
         world.relays[index].is_silent = true;
     }
-    world.get_replica(device).queue_uploads(&history.add_messages(1));
+    world.get_store(device).queue_uploads(&history.add_messages(1));
     println!("saved after {:?}", world.wait_until_saved(device, PROMISE));
 }
 
@@ -135,18 +135,18 @@ fn devices_receive_from_three_sides_of_a_relay_partition_although_one_relay_omit
 }
 
 #[test]
-fn side_without_a_home_shares_what_one_member_has_after_links_have_flapped() {
+fn side_without_a_primary_shares_what_one_member_has_after_links_have_flapped() {
     for seed in 0..4 {
         let (mut world, mut history) = (World::new(5), History::new(seed, 10));
         let source = world.add_sender(&history);
         let receiver = world.add_member(LinkProfile::REFERENCE, &history);
-        let holders = world.rank_holders(history.topic);
+        let replicas = world.rank_replicas(history.topic);
         for side in [1, 0, 1, 0] {
-            world.relays[holders[0]].side = side;
+            world.relays[replicas[0]].side = side;
             world.run_for(Duration::from_secs(4));
         }
-        world.get_replica(source).store_events(&history.add_messages(1));
-        holders[..4].iter().for_each(|index| world.relays[*index].is_silent = true);
+        world.get_store(source).store_events(&history.add_messages(1));
+        replicas[..4].iter().for_each(|index| world.relays[*index].is_silent = true);
         println!("seed {seed}: {:?}", world.wait_for_history(receiver, &history, PROMISE * 7 / 10));
     }
 }
@@ -154,21 +154,21 @@ fn side_without_a_home_shares_what_one_member_has_after_links_have_flapped() {
 /// An expected failure of the README's known issues: history requests share a quota of broadcasts.
 #[test]
 #[should_panic(expected = "the last group's history is late")]
-fn side_without_a_home_shares_the_histories_of_300_groups_within_the_promise() {
+fn side_without_a_primary_shares_the_histories_of_300_groups_within_the_promise() {
     let mut world = World::new(4);
     let histories = (0..).map(|seed| History::new(seed, 1));
     let mut histories =
-        Vec::from_iter(histories.filter(|it| world.rank_holders(it.topic)[3] == 0).take(300));
+        Vec::from_iter(histories.filter(|it| world.rank_replicas(it.topic)[3] == 0).take(300));
     let topics = Vec::from_iter(histories.iter().map(|history| history.topic));
     let [source, receiver] = [(); 2].map(|()| world.add_device(LinkProfile::REFERENCE, &topics));
-    histories.iter().for_each(|history| world.get_replica(source).queue_uploads(&history.events));
+    histories.iter().for_each(|history| world.get_store(source).queue_uploads(&history.events));
     world.run_for(2 * PROMISE);
     for history in &mut histories {
-        world.get_replica(source).store_events(&history.add_messages(1));
+        world.get_store(source).store_events(&history.add_messages(1));
     }
     world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
     world.run_for(PROMISE);
-    histories.retain(|history| !world.devices[receiver].replica.has_events(&history.events));
+    histories.retain(|history| !world.devices[receiver].store.has_events(&history.events));
     assert!(histories.len() < topics.len(), "no history has arrived");
     assert!(histories.is_empty(), "the last group's history is late");
 }
@@ -182,7 +182,7 @@ fn edge_that_omits_after_a_stall_is_demoted_at_the_first_omission() {
     world.run_for(PROMISE);
     let edge = world.find_edge(device);
     omit_live_events(&mut world.relays[edge]);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_for_history(device, &history, PROMISE / 2);
     assert_ne!(world.find_edge(device), edge);
 }
@@ -192,7 +192,7 @@ fn device_reconnects_after_a_long_outage_of_every_relay() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));
     let device = world.add_sender(&history);
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
-    world.get_replica(device).queue_uploads(&history.add_messages(1));
+    world.get_store(device).queue_uploads(&history.add_messages(1));
     world.run_for(Duration::from_secs(600));
     assert_eq!(world.get_connectivity(device).edge, None);
     for index in 0..3 {
@@ -252,7 +252,7 @@ fn failover_from_a_relay_that_is_only_slow_needs_no_handshake() {
     for _ in 0..10 {
         let edge = world.find_edge(device);
         world.relays[edge].output_time = world.now + Duration::from_secs(2);
-        world.get_replica(sender).queue_uploads(&history.add_messages(2));
+        world.get_store(sender).queue_uploads(&history.add_messages(2));
         world.run_for(Duration::from_secs(6));
     }
     world.wait_for_history(device, &history, PROMISE);
@@ -308,7 +308,7 @@ fn device_that_missed_several_directories_moves_to_the_remaining_relays() {
     world.change_directory(|directory| directory.relays.retain(|relay| relay.id != edge));
     let removed = world.find_relay(edge);
     world.relays[removed].is_silent = true;
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_until_saved(sender, PROMISE);
 
     world.set_offline(device, false);

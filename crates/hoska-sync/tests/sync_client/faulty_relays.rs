@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::frame::{DeviceFrame, HolderVersion, Refusal, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame, ReplicaVersion};
 use hoska_wire::query::{Answer, Difference};
 use hoska_wire::{Class, Envelope};
 
@@ -22,12 +22,12 @@ fn check_fault(fault: impl Fn(&mut TestRelay)) {
 
         let joiner = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
         let catch_up_time = world.wait_for_history(joiner, &history, PROMISE);
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         let delivery_time = world.run_until(PROMISE, |world| {
-            world.devices[sender].replica.unsaved.is_empty()
+            world.devices[sender].store.unsaved.is_empty()
                 && [receiver, joiner]
                     .iter()
-                    .all(|it| world.devices[*it].replica.has_events(&history.events))
+                    .all(|it| world.devices[*it].store.has_events(&history.events))
         });
         println!("relay {faulty_index}: catch-up {catch_up_time:?}, delivery {delivery_time:?}");
     }
@@ -143,12 +143,12 @@ fn relay_corrupts_deliveries_and_pages() {
 }
 
 #[test]
-fn relay_names_an_unknown_holder_before_every_frame() {
+fn relay_names_an_unknown_replica_before_every_frame() {
     check_fault(|relay| {
         relay.tamper = Box::new(|frame| {
-            let build_checkpoint = |handle| RelayFrame::Checkpoint {
+            let build_checkpoint = |handle| RelayFrame::DigestChanged {
                 handle,
-                versions: vec![HolderVersion { version: 1, holders: vec![[0; 8]] }],
+                versions: vec![ReplicaVersion { version: 1, replicas: vec![[0; 8]] }],
             };
             vec![build_checkpoint(0), build_checkpoint(1), frame]
         });
@@ -200,13 +200,12 @@ fn topic_is_not_synced_on_the_word_of_one_relay() {
             }
         });
         let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-        world.run_until(PROMISE, |world| !world.devices[device].replica.synced_topics.is_empty());
+        world.run_until(PROMISE, |world| !world.devices[device].store.synced_topics.is_empty());
         let mut control = history.events.clone();
         control.retain(|event| event.header().class == Class::Control);
-        assert!(world.devices[device].replica.has_events(&control));
-        world
-            .run_until(PROMISE, |world| !world.devices[device].replica.confirmed_topics.is_empty());
-        assert!(world.devices[device].replica.has_events(&history.events));
+        assert!(world.devices[device].store.has_events(&control));
+        world.run_until(PROMISE, |world| !world.devices[device].store.confirmed_topics.is_empty());
+        assert!(world.devices[device].store.has_events(&history.events));
     }
 }
 
@@ -216,13 +215,13 @@ fn stale_topic_is_confirmed_only_by_new_rounds() {
     let sender = world.add_sender(&history);
     let device = world.add_member(LinkProfile::REFERENCE, &history);
     world.relays.iter_mut().for_each(omit_live_events);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_until_saved(sender, PROMISE);
-    assert!(!world.devices[device].replica.has_events(&history.events));
+    assert!(!world.devices[device].store.has_events(&history.events));
 
-    world.get_replica(device).mark_stale(history.topic);
-    world.run_until(PROMISE, |world| !world.devices[device].replica.confirmed_topics.is_empty());
-    assert!(world.devices[device].replica.has_events(&history.events));
+    world.get_store(device).mark_stale(history.topic);
+    world.run_until(PROMISE, |world| !world.devices[device].store.confirmed_topics.is_empty());
+    assert!(world.devices[device].store.has_events(&history.events));
 }
 
 #[test]
@@ -232,13 +231,13 @@ fn lone_relay_syncs_a_topic_after_the_fallback_and_never_confirms_it() {
     world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
     world.run_for(PROMISE);
     let device = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-    world.run_until(PROMISE / 2, |world| !world.devices[device].replica.synced_topics.is_empty());
+    world.run_until(PROMISE / 2, |world| !world.devices[device].store.synced_topics.is_empty());
     world.run_for(PROMISE);
-    assert!(world.devices[device].replica.confirmed_topics.is_empty());
+    assert!(world.devices[device].store.confirmed_topics.is_empty());
 }
 
 #[test]
-fn event_that_homes_have_stored_without_a_push_is_found_by_a_checkpoint() {
+fn event_that_primaries_have_stored_without_a_push_is_found_by_a_checkpoint() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     let receiver = world.add_member(LinkProfile::REFERENCE, &history);
@@ -249,16 +248,16 @@ fn event_that_homes_have_stored_without_a_push_is_found_by_a_checkpoint() {
     world.set_offline(sender, true);
     world.relays[other].side = 1;
     own.iter().for_each(|index| world.relays[*index].is_port_closed = true);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.run_for(Duration::from_secs(1));
     world.set_offline(sender, false);
     world.run_until(PROMISE, |world| world.get_connectivity(sender).edge.is_some());
     world.relays[other].is_port_closed = true;
     world.run_for(2 * PROMISE);
     world.set_offline(sender, true);
-    assert!(!world.devices[receiver].replica.has_events(&history.events));
+    assert!(!world.devices[receiver].store.has_events(&history.events));
     world.traffic.clear();
     world.relays[other].side = 0;
     println!("{:?}", world.wait_for_history(receiver, &history, PROMISE));
-    assert!(world.traffic.contains_key("Checkpoint") && !world.traffic.contains_key("Deliver"));
+    assert!(world.traffic.contains_key("DigestChanged") && !world.traffic.contains_key("Deliver"));
 }

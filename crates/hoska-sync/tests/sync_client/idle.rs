@@ -62,7 +62,7 @@ fn silent_edge_of_an_idle_device_delays_a_message_as_little_in_either_mode() {
             world.run_for(PROMISE + idle_time);
             let edge = world.find_edge(member);
             world.relays[edge].is_silent = true;
-            world.get_replica(sender).queue_uploads(&history.add_messages(1));
+            world.get_store(sender).queue_uploads(&history.add_messages(1));
             let latency = world.wait_for_history(member, &history, PROMISE);
             println!("is_low_power {is_low_power}: {latency:?}");
             assert!(latency < Duration::from_millis(1500), "{latency:?}");
@@ -81,7 +81,7 @@ fn silent_loss_of_both_connections_is_repaired_within_the_promise() {
                 world.run_for(PROMISE + idle_time);
             }
             world.cut_connections(member);
-            world.get_replica(sender).queue_uploads(&history.add_messages(1));
+            world.get_store(sender).queue_uploads(&history.add_messages(1));
             world.wait_for_history(member, &history, PROMISE)
         }));
         println!("{profile:?}, is_low_power {is_low_power}: {latencies:?}");
@@ -92,7 +92,7 @@ fn silent_loss_of_both_connections_is_repaired_within_the_promise() {
 fn topic_is_compared_before_it_is_synced_again_after_the_loss_of_both_connections() {
     let (mut world, history, [_, member]) = start_world(LinkProfile::REFERENCE, Duration::ZERO);
     let is_synced =
-        |world: &World| world.devices[member].replica.synced_topics.contains(&history.topic);
+        |world: &World| world.devices[member].store.synced_topics.contains(&history.topic);
     for relay in &mut world.relays {
         relay.ignore =
             |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
@@ -111,7 +111,7 @@ fn silent_standby_beside_an_omitting_edge_is_replaced_within_the_promise() {
         let (edge, standby) = (world.find_edge(member), world.get_connectivity(member).standby);
         omit_live_events(&mut world.relays[edge]);
         world.cut_connection(member, world.find_relay(standby.unwrap()));
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         world.wait_for_history(member, &history, PROMISE)
     }));
     println!("{latencies:?}");
@@ -126,9 +126,9 @@ fn leaving_low_power_mode_checks_the_connections_at_once() {
         world.set_low_power(member, true);
         world.run_for(PROMISE + idle_time);
         world.cut_connections(member);
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         world.wait_until_saved(sender, PROMISE);
-        assert!(!world.devices[member].replica.has_events(&history.events));
+        assert!(!world.devices[member].store.has_events(&history.events));
         world.set_low_power(member, false);
         assert!(world.wait_for_history(member, &history, PROMISE) < Duration::from_secs(2));
     }
@@ -141,7 +141,7 @@ fn device_redials_the_only_two_relays_after_a_change_of_address() {
     let member = world.add_member(LinkProfile::REFERENCE, &history);
     world.run_for(3 * PROMISE);
     world.cut_connections(member);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_for_history(member, &history, PROMISE);
     world.run_for(PROMISE);
     let connectivity = world.get_connectivity(member);
@@ -167,7 +167,7 @@ fn event_that_both_connections_hide_arrives_within_the_promise() {
         let index = world.find_relay(id.unwrap());
         omit_live_events(&mut world.relays[index]);
     }
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_until_saved(sender, PROMISE / 2);
     world.wait_for_history(member, &history, PROMISE);
 }
@@ -184,7 +184,7 @@ fn event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise() 
     world.run_for(6 * PROMISE);
     omit_live_events(&mut world.relays[edge]);
     for _ in 0..3 {
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         let latency = world.wait_for_history(member, &history, 4 * PROMISE);
         assert!(latency <= PROMISE, "the omitted message is late: {latency:?}");
     }

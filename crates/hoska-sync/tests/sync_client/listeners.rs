@@ -18,7 +18,7 @@ fn steady_traffic_opens_no_further_connection() {
         let members = [(); 2].map(|()| world.add_member(profile, &history));
         world.traffic.clear();
         for _ in 0..200 {
-            world.get_replica(members[0]).queue_uploads(&history.add_messages(1));
+            world.get_store(members[0]).queue_uploads(&history.add_messages(1));
             world.run_for(Duration::from_millis(150));
         }
         world.wait_for_history(members[1], &history, PROMISE);
@@ -33,7 +33,7 @@ fn trials_are_dropped_while_a_backlog_fills_the_own_link() {
         world.add_sender(&history);
         let device = world.add_member(profile, &history);
         world.traffic.clear();
-        world.get_replica(device).queue_uploads(&history.add_messages(message_count));
+        world.get_store(device).queue_uploads(&history.add_messages(message_count));
         world.wait_until_saved(device, 10 * PROMISE);
         world.run_for(Duration::from_secs(1));
         assert!(world.traffic.contains_key("Connect"));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hoska_sync::store::{Replica, Request};
+use hoska_sync::store::{Request, SyncStore};
 use hoska_wire::Class;
 use hoska_wire::frame::RelayFrame;
 
@@ -46,8 +46,8 @@ fn count_periods_until(
 fn upload_resumes_at_another_relay_after_each_reconnection() {
     let (mut world, mut history, [fast, slow]) = start_world();
     let sent_length = world.get_connectivity(slow).sent_bytes;
-    world.get_replica(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
-    let has_arrived = |world: &World| world.devices[fast].replica.has_events(&history.events);
+    world.get_store(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
+    let has_arrived = |world: &World| world.devices[fast].store.has_events(&history.events);
     let period_count = count_periods_until(&mut world, slow, Duration::from_secs(5), has_arrived);
     let sent_length = world.get_connectivity(slow).sent_bytes - sent_length;
     println!("{period_count} periods, {sent_length} bytes");
@@ -63,7 +63,7 @@ fn upload_resumes_after_a_restart_of_the_relays() {
     let start_length = world.get_connectivity(slow).sent_bytes;
     let count_sent =
         |world: &World| (world.get_connectivity(slow).sent_bytes - start_length) as usize;
-    world.get_replica(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
+    world.get_store(slow).queue_uploads(&[history.add_long_message(LENGTH)]);
     world.run_until(2 * PROMISE, |world| count_sent(world) > LENGTH * 9 / 10);
     (0..6).for_each(|index| world.restart_relay(index, world.relays[index].storage.clone()));
     world.wait_for_history(fast, &history, 6 * PROMISE);
@@ -73,8 +73,8 @@ fn upload_resumes_after_a_restart_of_the_relays() {
 #[test]
 fn download_resumes_at_another_relay_after_each_reconnection() {
     let (mut world, mut history, [fast, slow]) = start_world();
-    world.get_replica(fast).queue_uploads(&[history.add_long_message(5 * LENGTH)]);
-    let has_arrived = |world: &World| world.devices[slow].replica.has_events(&history.events);
+    world.get_store(fast).queue_uploads(&[history.add_long_message(5 * LENGTH)]);
+    let has_arrived = |world: &World| world.devices[slow].store.has_events(&history.events);
     let period_count = count_periods_until(&mut world, slow, Duration::from_secs(5), has_arrived);
     let received_length = world.get_connectivity(slow).received_bytes;
     println!("{period_count} periods, {received_length} bytes");
@@ -88,13 +88,12 @@ fn short_message_overtakes_a_long_one_in_both_directions() {
         let (mut world, mut history, [fast, slow]) = start_world();
         let (sender, receiver) = if is_upload { (slow, fast) } else { (fast, slow) };
         let long = [history.add_long_message(length)];
-        world.get_replica(sender).queue_uploads(&long);
+        world.get_store(sender).queue_uploads(&long);
         world.run_for(Duration::from_secs(3));
         let short = [history.add_message(Class::Urgent, None)];
-        world.get_replica(sender).queue_uploads(&short);
-        let latency =
-            world.run_until(PROMISE, |it| it.devices[receiver].replica.has_events(&short));
-        assert!(!world.devices[receiver].replica.has_events(&long));
+        world.get_store(sender).queue_uploads(&short);
+        let latency = world.run_until(PROMISE, |it| it.devices[receiver].store.has_events(&short));
+        assert!(!world.devices[receiver].store.has_events(&long));
         let remaining_time = world.wait_for_history(receiver, &history, 2 * PROMISE);
         println!(
             "is_upload {is_upload}: {latency:?}, and {remaining_time:?} more for the long one"
@@ -110,7 +109,7 @@ fn reply_does_not_overtake_its_long_parent() {
     let parent = history.add_long_message(LENGTH);
     let reply = history.add_message(Class::Message, Some(parent.id()));
     world.traffic.clear();
-    world.get_replica(member).queue_uploads(&[parent, reply]);
+    world.get_store(member).queue_uploads(&[parent, reply]);
     println!("{:?}", world.wait_for_history(fast, &history, PROMISE));
     assert_eq!(world.traffic.get("Refused"), None);
 }
@@ -129,7 +128,7 @@ fn corrupt_or_withheld_fragments_of_the_edge_do_not_block_the_event() {
             }
             frame => vec![frame],
         });
-        world.get_replica(fast).queue_uploads(&[history.add_long_message(LENGTH)]);
+        world.get_store(fast).queue_uploads(&[history.add_long_message(LENGTH)]);
         world.wait_for_history(member, &history, PROMISE);
     }
 }
@@ -140,10 +139,10 @@ fn front_coding_continues_across_a_long_event() {
     world.run_for(PROMISE);
     world.traffic.clear();
     for events in [history.add_messages(2), vec![history.add_long_message(25_000)]] {
-        world.get_replica(fast).queue_uploads(&events);
+        world.get_store(fast).queue_uploads(&events);
         world.run_for(Duration::from_secs(3));
     }
-    world.get_replica(fast).queue_uploads(&history.add_messages(2));
+    world.get_store(fast).queue_uploads(&history.add_messages(2));
     assert!(world.wait_for_history(slow, &history, PROMISE) < Duration::from_millis(500));
 }
 
@@ -156,16 +155,15 @@ fn download_of_chunks_leaves_a_slow_link_to_live_messages() {
     let sender = world.add_sender(&history);
     world.add_sender(&file_history);
     let member = world.add_member(LinkProfile::new(100, 50, 50), &history);
-    world.get_replica(member).request_events(file_history.topic, &chunks).unwrap();
+    world.get_store(member).request_events(file_history.topic, &chunks).unwrap();
     for _ in 0..10 {
         world.run_for(Duration::from_secs(1));
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         let latency = world.wait_for_history(member, &history, PROMISE);
         assert!(latency < PROMISE / 3, "{latency:?}");
     }
-    let has_chunks = |world: &World| {
-        chunks.iter().all(|id| world.devices[member].replica.events.contains_key(id))
-    };
+    let has_chunks =
+        |world: &World| chunks.iter().all(|id| world.devices[member].store.events.contains_key(id));
     world.run_until(3 * PROMISE, has_chunks);
 }
 
@@ -177,8 +175,8 @@ fn download_of_chunks_fills_a_fast_link_with_a_long_round_trip() {
     world.add_sender(&history);
     let member = world.add_device(LinkProfile::new(300, 10_000, 1000), &[]);
     world.run_for(PROMISE);
-    world.get_replica(member).request_events(history.topic, &chunks).unwrap();
-    world.run_until(PROMISE, |world| world.devices[member].replica.events.len() == chunks.len());
+    world.get_store(member).request_events(history.topic, &chunks).unwrap();
+    world.run_until(PROMISE, |world| world.devices[member].store.events.len() == chunks.len());
 }
 
 #[test]
@@ -190,14 +188,14 @@ fn omitted_urgent_message_overtakes_the_download_of_a_file() {
         let (sender, topic) = (world.add_sender(&history), history.topic);
         let device = world.add_device(LinkProfile::SLOW, &[topic]);
         world.run_for(PROMISE);
-        world.get_replica(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
+        world.get_store(device).requests = vec![Request::Fetch { topic, ids, attempt: 0 }];
         world.run_for(Duration::from_secs(download_seconds));
         let edge = world.find_edge(device);
         omit_live_events(&mut world.relays[edge]);
         let urgent = [history.add_message(Class::Urgent, None)];
-        world.get_replica(sender).queue_uploads(&urgent);
+        world.get_store(sender).queue_uploads(&urgent);
         // The edge has 2 s to deliver it, and the fetch waits for one window of chunks.
         let timeout = Duration::from_millis(3500);
-        world.run_until(timeout, |world| world.devices[device].replica.has_events(&urgent));
+        world.run_until(timeout, |world| world.devices[device].store.has_events(&urgent));
     }
 }

@@ -11,24 +11,24 @@ use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
 #[test]
-fn outage_of_all_homes_adds_little_traffic() {
+fn outage_of_all_primaries_adds_little_traffic() {
     const MEMBER_COUNT: usize = 20;
     let (mut world, mut history) = (World::new(8), History::new(1, 1100));
     let sender = world.add_sender(&history);
     let mut members = Vec::new();
     for _ in 1..MEMBER_COUNT {
         let member = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-        world.get_replica(member).store_events(&history.events);
+        world.get_store(member).store_events(&history.events);
         members.push(member);
     }
     world.run_for(PROMISE);
-    let holders = world.rank_holders(history.topic);
+    let replicas = world.rank_replicas(history.topic);
     // Three periods of 20 s. Four relays stop after the first.
     let [healthy, failover, outage] = std::array::from_fn(|_| {
         world.traffic.clear();
         assert!(world.measure_stream(sender, &members, &mut history) < PROMISE);
         println!("{:?}", world.traffic);
-        [0, 1, 2, 5].iter().for_each(|rank| world.relays[holders[*rank]].is_silent = true);
+        [0, 1, 2, 5].iter().for_each(|rank| world.relays[replicas[*rank]].is_silent = true);
         world.traffic.clone()
     });
     assert!(failover["Deliver"].1 < healthy["Deliver"].1 * 3 / 2, "history was delivered again");
@@ -38,14 +38,14 @@ fn outage_of_all_homes_adds_little_traffic() {
 }
 
 #[test]
-fn comparisons_with_a_lone_home_back_off() {
+fn comparisons_with_a_lone_primary_back_off() {
     let (mut world, history) = (World::new(6), History::new(1, 10));
     world.add_sender(&history);
     for _ in 0..9 {
         world.add_member(LinkProfile::REFERENCE, &history);
     }
-    let holders = world.rank_holders(history.topic);
-    holders[..2].iter().for_each(|home| world.relays[*home].is_silent = true);
+    let replicas = world.rank_replicas(history.topic);
+    replicas[..2].iter().for_each(|primary| world.relays[*primary].is_silent = true);
     let late_member = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
     world.wait_for_history(late_member, &history, PROMISE);
     world.run_for(2 * PROMISE);
@@ -55,11 +55,11 @@ fn comparisons_with_a_lone_home_back_off() {
 }
 
 #[test]
-fn history_that_an_overloaded_stand_in_refuses_is_not_retried() {
+fn history_that_an_overloaded_fallback_replica_refuses_is_not_retried() {
     let (mut world, mut history) = (World::new(5), History::new(1, 10));
     let sender = world.add_sender(&history);
-    let holders = world.rank_holders(history.topic);
-    holders[..3].iter().for_each(|home| world.relays[*home].is_silent = true);
+    let replicas = world.rank_replicas(history.topic);
+    replicas[..3].iter().for_each(|primary| world.relays[*primary].is_silent = true);
     for relay in &mut world.relays {
         relay.tamper = Box::new(|frame| match frame {
             RelayFrame::Receipt { request_id, .. } => {
@@ -76,7 +76,7 @@ fn history_that_an_overloaded_stand_in_refuses_is_not_retried() {
     world.traffic.clear();
     world.run_for(PROMISE);
     assert_eq!(world.traffic.get("Publish"), None);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.run_for(PROMISE);
     assert!(world.traffic["Publish"].0 > 10, "the device's own message was not retried");
 }
@@ -97,7 +97,7 @@ fn relay_that_refuses_connections_is_dialed_every_six_seconds() {
 /// Repeats the requests for a missing event as the engine does.
 fn request_event(world: &mut World, device: usize, topic: Topic, id: EventId) {
     for attempt in 0..6 {
-        world.get_replica(device).requests.push(Request::Fetch { topic, ids: vec![id], attempt });
+        world.get_store(device).requests.push(Request::Fetch { topic, ids: vec![id], attempt });
         world.run_for(Duration::from_millis(600));
     }
 }
@@ -167,7 +167,7 @@ fn publish_groups(
     let topics: Vec<_> = histories.iter().map(|history| history.topic).collect();
     let events: Vec<_> = histories.into_iter().flat_map(|history| history.events).collect();
     let sender = world.add_device(LinkProfile::FAST, &[]);
-    world.get_replica(sender).queue_uploads(&events);
+    world.get_store(sender).queue_uploads(&events);
     world.wait_until_saved(sender, PROMISE);
     (topics, events)
 }
@@ -190,7 +190,7 @@ fn device_in_many_groups_catches_up_through_relays_that_queue_pages() {
     }
     let member = world.add_device(LinkProfile::REFERENCE, &topics);
     let duration =
-        world.run_until(10 * PROMISE, |world| world.devices[member].replica.has_events(&events));
+        world.run_until(10 * PROMISE, |world| world.devices[member].store.has_events(&events));
     println!("catch-up: {duration:?}");
     assert!(duration < PROMISE);
 }
@@ -202,9 +202,9 @@ fn group_with_drafts_is_synced_before_the_others() {
         let (topics, _) =
             publish_groups(&mut world, |history| (0..20).for_each(|_| history.rotate_key()));
         let (member, topic) = (world.add_device(profile, &topics), *topics.iter().max().unwrap());
-        world.get_replica(member).groups_with_drafts.insert(topic);
+        world.get_store(member).groups_with_drafts.insert(topic);
         let duration = world.run_until(10 * PROMISE, |world| {
-            world.devices[member].replica.synced_topics.contains(&topic)
+            world.devices[member].store.synced_topics.contains(&topic)
         });
         println!("{profile:?}: {duration:?}");
         assert!(duration < Duration::from_millis(timeout_ms));
@@ -234,8 +234,8 @@ fn members_that_reach_both_sides_of_a_partition_add_bounded_traffic() {
     let members = Vec::from_iter(
         (1..MEMBER_COUNT).map(|_| world.add_member(LinkProfile::REFERENCE, &history)),
     );
-    let holders = world.rank_holders(history.topic);
-    [0, 3, 4].iter().for_each(|rank| world.relays[holders[*rank]].side = 1);
+    let replicas = world.rank_replicas(history.topic);
+    [0, 3, 4].iter().for_each(|rank| world.relays[replicas[*rank]].side = 1);
     world.run_for(PROMISE);
     world.traffic.clear();
     assert!(world.measure_stream(sender, &members, &mut history) < PROMISE);

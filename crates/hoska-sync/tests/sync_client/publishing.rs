@@ -33,13 +33,13 @@ fn backlog_fills_the_uplink_and_urgent_messages_pass_it() {
         let receiver = world.add_sender(&history);
         let sender = world.add_member(profile, &history);
         let start = world.now;
-        world.get_replica(sender).queue_uploads(&history.add_messages(message_count));
+        world.get_store(sender).queue_uploads(&history.add_messages(message_count));
         world.run_for(Duration::from_secs(3));
         let urgent = [history.add_message(Class::Urgent, None)];
-        world.get_replica(sender).queue_uploads(&urgent);
+        world.get_store(sender).queue_uploads(&urgent);
         let latency =
-            world.run_until(PROMISE, |world| world.devices[receiver].replica.has_events(&urgent));
-        assert!(!world.devices[sender].replica.unsaved.is_empty());
+            world.run_until(PROMISE, |world| world.devices[receiver].store.has_events(&urgent));
+        assert!(!world.devices[sender].store.unsaved.is_empty());
         world.wait_until_saved(sender, 10 * PROMISE);
 
         let (elapsed, sent_bytes) = (world.now - start, world.get_connectivity(sender).sent_bytes);
@@ -65,7 +65,7 @@ fn own_events_are_not_delivered_back_whichever_connection_publishes_them() {
             });
         }
         let received_bytes = world.get_connectivity(sender).received_bytes;
-        world.get_replica(sender).queue_uploads(&history.add_messages(2000));
+        world.get_store(sender).queue_uploads(&history.add_messages(2000));
         world.wait_until_saved(sender, PROMISE);
         world.run_for(PROMISE);
         let received_bytes = world.get_connectivity(sender).received_bytes - received_bytes;
@@ -86,7 +86,7 @@ fn upload_and_download_of_two_backlogs_do_not_slow_each_other() {
         drafts.add_messages(counts[0]);
         let (device, start) =
             (world.add_device(profile, &[backlog.topic, drafts.topic]), world.now);
-        world.get_replica(device).queue_uploads(&drafts.events);
+        world.get_store(device).queue_uploads(&drafts.events);
         world.wait_until_saved(device, 10 * PROMISE);
         // The queries of the download need the uplink too.
         let (upload_time, sent_bytes) =
@@ -96,8 +96,8 @@ fn upload_and_download_of_two_backlogs_do_not_slow_each_other() {
             "sent {sent_bytes} bytes"
         );
         world.wait_for_history(device, &backlog, 10 * PROMISE);
-        let replica = &world.devices[device].replica;
-        let end = backlog.events.iter().map(|event| replica.get_arrival_time(event)).max().unwrap();
+        let store = &world.devices[device].store;
+        let end = backlog.events.iter().map(|event| store.get_arrival_time(event)).max().unwrap();
         for (elapsed, length, rate) in [
             (upload_time, sent_bytes, profile.up_bytes_per_second),
             (end - start, count_bytes(&backlog), profile.down_bytes_per_second),
@@ -111,11 +111,11 @@ fn upload_and_download_of_two_backlogs_do_not_slow_each_other() {
 }
 
 #[test]
-fn full_holders_of_one_topic_do_not_delay_another_topic() {
+fn full_replicas_of_one_topic_do_not_delay_another_topic() {
     let (mut world, mut refused, mut other) =
         (World::new(3), History::new(1, 1), History::new(2, 1));
     let sender = world.add_sender(&refused);
-    world.get_replica(sender).queue_uploads(&other.events);
+    world.get_store(sender).queue_uploads(&other.events);
     world.wait_until_saved(sender, PROMISE);
     let accepted = other.add_messages(1);
     let accepted_id = accepted[0].id();
@@ -130,13 +130,13 @@ fn full_holders_of_one_topic_do_not_delay_another_topic() {
             frame => vec![frame],
         });
     }
-    world.get_replica(sender).queue_uploads(&refused.add_messages(100));
+    world.get_store(sender).queue_uploads(&refused.add_messages(100));
     world.run_for(PROMISE);
-    assert_eq!(world.devices[sender].replica.refused_positions.len(), 100);
+    assert_eq!(world.devices[sender].store.refused_positions.len(), 100);
 
-    world.get_replica(sender).queue_uploads(&accepted);
+    world.get_store(sender).queue_uploads(&accepted);
     world.run_until(Duration::from_secs(1), |world| {
-        world.devices[sender].replica.unsaved.len() == 100
+        world.devices[sender].store.unsaved.len() == 100
     });
     world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
     world.wait_until_saved(sender, PROMISE);
@@ -163,9 +163,9 @@ fn forged_foreign_and_repeated_receipts_do_not_save() {
         });
     }
     let device = world.add_device(LinkProfile::FAST, &[]);
-    world.get_replica(device).queue_uploads(&history.events[..1]);
+    world.get_store(device).queue_uploads(&history.events[..1]);
     world.run_for(3 * PROMISE);
-    assert_eq!(world.devices[device].replica.unsaved.len(), 1);
+    assert_eq!(world.devices[device].store.unsaved.len(), 1);
 
     world.relays.iter_mut().for_each(|node| node.tamper = Box::new(|frame| vec![frame]));
     world.wait_until_saved(device, PROMISE);
@@ -179,14 +179,14 @@ fn single_relay_delivers_without_saving_and_retries_stay_bounded() {
     world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
     world.run_for(PROMISE);
     for _ in 0..50 {
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         world.wait_for_history(receiver, &history, PROMISE);
     }
     world.run_for(3 * PROMISE);
     let sent_bytes = world.get_connectivity(sender).sent_bytes;
     world.run_for(PROMISE);
     assert!(world.get_connectivity(sender).sent_bytes - sent_bytes < 5_000);
-    assert_eq!(world.devices[sender].replica.unsaved.len(), 50);
+    assert_eq!(world.devices[sender].store.unsaved.len(), 50);
 
     for index in 1..3 {
         world.restart_relay(index, world.relays[index].storage.clone());
@@ -215,7 +215,7 @@ fn relays_that_cannot_reach_each_other_save_through_separate_connections() {
     let sender = world.add_sender(&history);
     world.relays.iter_mut().enumerate().for_each(|(index, relay)| relay.side = index);
     world.run_for(PROMISE);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_until_saved(sender, PROMISE);
 }
 
@@ -224,11 +224,11 @@ fn full_relays_refuse_visibly_and_the_upload_is_saved_later() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));
     let sender = world.add_sender(&history);
     world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
-    world.get_replica(sender).queue_uploads(&history.add_messages(3));
+    world.get_store(sender).queue_uploads(&history.add_messages(3));
     world.run_for(2 * PROMISE);
-    let replica = &world.devices[sender].replica;
-    assert!(matches!(replica.last_refusal, Some(Refusal::Full { .. })));
-    assert_eq!(replica.unsaved.len(), 3);
+    let store = &world.devices[sender].store;
+    assert!(matches!(store.last_refusal, Some(Refusal::Full { .. })));
+    assert_eq!(store.unsaved.len(), 3);
 
     world.relays.iter().for_each(|relay| relay.storage.set_capacity(None));
     world.wait_until_saved(sender, PROMISE);
@@ -239,9 +239,9 @@ fn message_behind_a_refused_control_event_is_refused_visibly_too() {
     let (mut world, history) = (World::new(3), History::new(1, 1));
     world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
     let sender = world.add_device(LinkProfile::REFERENCE, &[history.topic]);
-    world.get_replica(sender).queue_uploads(&history.events);
+    world.get_store(sender).queue_uploads(&history.events);
     world.run_until(PROMISE, |world| {
-        world.devices[sender].replica.refused_positions.len() == history.events.len()
+        world.devices[sender].store.refused_positions.len() == history.events.len()
     });
 }
 
@@ -251,9 +251,9 @@ fn missing_dependencies_are_supplied_to_any_depth() {
     (0..300).for_each(|_| history.rotate_key());
     let parent = history.add_message(Class::Message, None);
     let sender = world.add_device(LinkProfile::REFERENCE, &[]);
-    world.get_replica(sender).store_events(&history.events);
+    world.get_store(sender).store_events(&history.events);
     let reply = history.add_message(Class::Urgent, Some(parent.id()));
-    world.get_replica(sender).queue_uploads(&[reply]);
+    world.get_store(sender).queue_uploads(&[reply]);
     println!("saved after {:?}", world.wait_until_saved(sender, PROMISE));
     wait_until_relays_have(&mut world, &history);
 }
@@ -264,13 +264,13 @@ fn refusal_that_takes_longer_than_a_hedge_is_acted_on() {
     let sender = world.add_sender(&history);
     world.relay_delay = Duration::from_millis(200);
     for _ in 0..20 {
-        world.get_replica(sender).queue_uploads(&history.add_messages(1));
+        world.get_store(sender).queue_uploads(&history.add_messages(1));
         world.wait_until_saved(sender, PROMISE);
     }
     let parent = history.add_message(Class::Message, None);
     let reply = history.add_message(Class::Message, Some(parent.id()));
-    world.get_replica(sender).store_events(&[parent]);
-    world.get_replica(sender).queue_uploads(&[reply]);
+    world.get_store(sender).store_events(&[parent]);
+    world.get_store(sender).queue_uploads(&[reply]);
     world.wait_until_saved(sender, PROMISE / 3);
 }
 
@@ -285,46 +285,45 @@ fn members_upload_what_every_relay_lost_except_orphans() {
     let member = world.add_sender(&history);
     let chunk = history.events.pop().unwrap();
     history.add_message(Class::Message, Some(History::new(2, 1).events[2].id()));
-    world.get_replica(member).store_events(&[history.events.pop().unwrap()]);
+    world.get_store(member).store_events(&[history.events.pop().unwrap()]);
     erase_relays(&mut world);
     wait_until_relays_have(&mut world, &history);
 
     world.run_for(PROMISE);
     let (topic, ids, device) = (history.topic, vec![chunk.id()], world.devices.len() - 1);
-    world.get_replica(device).requests.push(hoska_sync::store::Request::Fetch {
+    world.get_store(device).requests.push(hoska_sync::store::Request::Fetch {
         topic,
         ids,
         attempt: 0,
     });
-    world
-        .run_until(PROMISE, |world| world.devices[device].replica.events.contains_key(&chunk.id()));
+    world.run_until(PROMISE, |world| world.devices[device].store.events.contains_key(&chunk.id()));
 }
 
 #[test]
-fn carried_topic_is_uploaded_and_released_without_a_download() {
+fn forwarded_topic_is_uploaded_and_released_without_a_download() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let sender = world.add_sender(&history);
     history.add_messages(600);
     let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
-    world.get_replica(carrier).store_events(&history.events[5..]);
-    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.get_store(carrier).store_events(&history.events[5..]);
+    world.get_store(carrier).set_topic(history.topic, TopicMode::Forwarded);
     world.wait_for_history(sender, &history, PROMISE);
-    world.run_until(PROMISE, |world| world.devices[carrier].replica.topics.is_empty());
-    assert_eq!(world.devices[carrier].replica.events.len(), history.events.len() - 5);
+    world.run_until(PROMISE, |world| world.devices[carrier].store.topics.is_empty());
+    assert_eq!(world.devices[carrier].store.events.len(), history.events.len() - 5);
 }
 
 #[test]
-fn carried_topic_is_released_by_two_relays_and_not_by_one() {
+fn forwarded_topic_is_released_by_two_relays_and_not_by_one() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     world.relays[1..].iter_mut().for_each(|relay| relay.is_silent = true);
     let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
-    world.get_replica(carrier).store_events(&history.events);
-    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.get_store(carrier).store_events(&history.events);
+    world.get_store(carrier).set_topic(history.topic, TopicMode::Forwarded);
     world.run_for(3 * PROMISE);
-    assert!(!world.devices[carrier].replica.topics.is_empty());
+    assert!(!world.devices[carrier].store.topics.is_empty());
 
     world.restart_relay(1, world.relays[1].storage.clone());
-    world.run_until(6 * PROMISE, |world| world.devices[carrier].replica.topics.is_empty());
+    world.run_until(6 * PROMISE, |world| world.devices[carrier].store.topics.is_empty());
 }
 
 #[test]
@@ -337,9 +336,9 @@ fn dependencies_that_alternate_between_two_batches_are_supplied() {
         for _ in 0..5 {
             thread.push(history.add_message(Class::Message, thread.last().copied()).id());
         }
-        world.get_replica(sender).store_events(&history.events);
+        world.get_store(sender).store_events(&history.events);
         let replies = [0, 2, 4].map(|it| history.add_message(Class::Message, Some(thread[it])));
-        world.get_replica(sender).queue_uploads(&replies);
+        world.get_store(sender).queue_uploads(&replies);
         world.wait_until_saved(sender, Duration::from_secs(1));
     }
 }
@@ -354,12 +353,12 @@ fn imported_orphans_are_offered_slowly_and_starve_no_other_import() {
     let orphans =
         Vec::from_iter((0..ORPHAN_COUNT).map(|_| history.add_message(Class::Urgent, None)));
     let carrier = world.add_device(LinkProfile::REFERENCE, &[]);
-    world.get_replica(carrier).store_events(&[orphans, messages.clone()].concat());
-    world.get_replica(carrier).set_topic(history.topic, TopicMode::Carried);
+    world.get_store(carrier).store_events(&[orphans, messages.clone()].concat());
+    world.get_store(carrier).set_topic(history.topic, TopicMode::Forwarded);
     world.run_for(Duration::from_secs(300));
     let sent_bytes = world.get_connectivity(carrier).sent_bytes;
     println!("sent {sent_bytes} bytes");
-    assert!(world.devices[member].replica.has_events(&messages));
+    assert!(world.devices[member].store.has_events(&messages));
     assert!(sent_bytes < 300 * 20_000);
 }
 
@@ -368,8 +367,8 @@ fn dependencies_are_supplied_after_any_number_of_failed_attempts() {
     let (mut world, mut history) = (World::new(3), History::new(1, 0));
     (0..5).for_each(|_| history.rotate_key());
     let sender = world.add_device(LinkProfile::REFERENCE, &[]);
-    world.get_replica(sender).store_events(&history.events);
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).store_events(&history.events);
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     for relay in &mut world.relays {
         relay.ignore = |frame| matches!(frame, DeviceFrame::Publish { .. });
     }
@@ -385,19 +384,19 @@ fn steady_imports_do_not_keep_a_group_unconfirmed() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     world.add_sender(&history);
     let gateway = world.add_device(SATELLITE, &[history.topic]);
-    world.get_replica(gateway).store_events(&history.events);
+    world.get_store(gateway).store_events(&history.events);
     for _ in 0..40 {
-        world.get_replica(gateway).import_events(&history.add_messages(1));
+        world.get_store(gateway).import_events(&history.add_messages(1));
         world.run_for(PROMISE / 40);
     }
-    assert!(world.get_replica(gateway).confirmed_topics.contains(&history.topic));
+    assert!(world.get_store(gateway).confirmed_topics.contains(&history.topic));
     assert!(world.get_connectivity(gateway).is_caught_up);
 }
 
 #[test]
-fn long_import_ends_while_the_homes_and_two_stand_ins_are_full() {
+fn long_import_ends_while_the_primaries_and_two_fallback_replicas_are_full() {
     let (mut world, mut history) = (World::new(7), History::new(1, 0));
-    let ranking = world.rank_holders(history.topic);
+    let ranking = world.rank_replicas(history.topic);
     for indexes in [&ranking[..3], &ranking[3..5]] {
         history.add_messages(1);
         let sender = world.add_sender(&history);
@@ -406,11 +405,11 @@ fn long_import_ends_while_the_homes_and_two_stand_ins_are_full() {
         world.run_for(Duration::from_secs(2));
     }
     history.add_messages(70_000);
-    let courier = world.add_device(LinkProfile::FAST, &[]);
-    world.get_replica(courier).store_events(&history.events);
-    world.get_replica(courier).set_topic(history.topic, TopicMode::Carried);
+    let forwarder = world.add_device(LinkProfile::FAST, &[]);
+    world.get_store(forwarder).store_events(&history.events);
+    world.get_store(forwarder).set_topic(history.topic, TopicMode::Forwarded);
     world.run_until(12 * PROMISE, |world| {
-        !world.devices[courier].replica.topics.contains_key(&history.topic)
+        !world.devices[forwarder].store.topics.contains_key(&history.topic)
     });
 }
 
@@ -421,13 +420,13 @@ fn import_is_uploaded_during_steady_own_sends() {
     let gateway = world.add_member(SATELLITE, &history);
     let imported = [history.add_message(Class::Urgent, None)];
     for index in 0..50 {
-        world.get_replica(gateway).queue_uploads(&history.add_messages(1));
+        world.get_store(gateway).queue_uploads(&history.add_messages(1));
         if index == 10 {
-            world.get_replica(gateway).import_events(&imported);
+            world.get_store(gateway).import_events(&imported);
         }
         world.run_for(PROMISE / 40);
     }
-    assert!(world.get_replica(member).has_events(&imported));
+    assert!(world.get_store(member).has_events(&imported));
 }
 
 #[test]
@@ -443,13 +442,13 @@ fn import_overtakes_every_backlog_of_a_lower_class() {
         let gateway = world.add_member(LinkProfile::SLOW, &history);
         let backlog = Vec::from_iter((0..1000).map(|_| history.add_message(backlog_class, None)));
         match is_own {
-            true => world.get_replica(gateway).queue_uploads(&backlog),
-            false => world.get_replica(gateway).import_events(&backlog),
+            true => world.get_store(gateway).queue_uploads(&backlog),
+            false => world.get_store(gateway).import_events(&backlog),
         }
         world.run_for(Duration::from_secs(5));
         let imported = [history.add_message(class, None)];
-        world.get_replica(gateway).import_events(&imported);
-        world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
+        world.get_store(gateway).import_events(&imported);
+        world.run_until(PROMISE, |world| world.devices[member].store.has_events(&imported));
     }
 }
 
@@ -459,12 +458,12 @@ fn parents_of_urgent_replies_overtake_an_imported_backlog() {
     let member = world.add_sender(&history);
     let gateway = world.add_member(LinkProfile::SLOW, &history);
     let backlog = history.add_messages(400);
-    world.get_replica(gateway).import_events(&backlog);
+    world.get_store(gateway).import_events(&backlog);
     world.run_for(Duration::from_secs(2));
     let parents = backlog[395..].iter().map(|parent| Some(parent.id()));
     let replies = Vec::from_iter(parents.map(|id| history.add_message(Class::Urgent, id)));
-    world.get_replica(gateway).queue_uploads(&replies);
-    world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&replies));
+    world.get_store(gateway).queue_uploads(&replies);
+    world.run_until(PROMISE, |world| world.devices[member].store.has_events(&replies));
 }
 
 #[test]
@@ -476,31 +475,31 @@ fn imported_urgent_message_overtakes_the_imported_control_events_of_other_groups
         while count_bytes(&other) < 30_000 {
             other.rotate_key();
         }
-        world.get_replica(gateway).set_topic(other.topic, TopicMode::Subscribed);
-        world.get_replica(gateway).import_events(&other.events);
+        world.get_store(gateway).set_topic(other.topic, TopicMode::Subscribed);
+        world.get_store(gateway).import_events(&other.events);
     }
     world.run_for(Duration::from_secs(5));
     let imported = [history.add_message(Class::Urgent, None)];
-    world.get_replica(gateway).import_events(&imported);
-    world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
+    world.get_store(gateway).import_events(&imported);
+    world.run_until(PROMISE, |world| world.devices[member].store.has_events(&imported));
 }
 
 #[test]
 fn import_overtakes_an_own_file_which_is_uploaded_once() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     let member = world.add_sender(&history);
-    let courier = world.add_member(LinkProfile::SLOW, &history);
+    let forwarder = world.add_member(LinkProfile::SLOW, &history);
     let chunks = Vec::from_iter((0..1000).map(|_| history.add_message(Class::Bulk, None)));
-    world.get_replica(courier).queue_uploads(&chunks);
+    world.get_store(forwarder).queue_uploads(&chunks);
     world.run_for(Duration::from_secs(2));
     let imported = [history.add_message(Class::Urgent, None)];
-    world.get_replica(courier).import_events(&imported);
-    world.run_until(PROMISE, |world| world.devices[member].replica.has_events(&imported));
-    assert!(world.get_replica(courier).unsaved.len() > 500);
+    world.get_store(forwarder).import_events(&imported);
+    world.run_until(PROMISE, |world| world.devices[member].store.has_events(&imported));
+    assert!(world.get_store(forwarder).unsaved.len() > 500);
 
-    world.wait_until_saved(courier, 10 * PROMISE);
+    world.wait_until_saved(forwarder, 10 * PROMISE);
     let length: usize = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
-    assert!(world.get_connectivity(courier).sent_bytes < length as u64 * 5 / 4);
+    assert!(world.get_connectivity(forwarder).sent_bytes < length as u64 * 5 / 4);
 }
 
 #[test]
@@ -508,13 +507,13 @@ fn import_is_delivered_and_confirmed_soon_after_full_relays_have_space() {
     for full_seconds in [9, 60, 200] {
         let (mut world, mut history) = (World::new(5), History::new(1, 10));
         let member = world.add_sender(&history);
-        let courier = world.add_member(LinkProfile::REFERENCE, &history);
+        let forwarder = world.add_member(LinkProfile::REFERENCE, &history);
         world.relays.iter().for_each(|relay| relay.storage.set_capacity(Some(0)));
-        world.get_replica(courier).import_events(&history.add_messages(100));
+        world.get_store(forwarder).import_events(&history.add_messages(100));
         world.run_for(Duration::from_secs(full_seconds));
         world.relays.iter().for_each(|relay| relay.storage.set_capacity(None));
         world.wait_for_history(member, &history, PROMISE);
-        world.run_until(PROMISE, |world| world.devices[courier].replica.imported_topics.is_empty());
+        world.run_until(PROMISE, |world| world.devices[forwarder].store.imported_topics.is_empty());
     }
 }
 
@@ -522,13 +521,13 @@ fn import_is_delivered_and_confirmed_soon_after_full_relays_have_space() {
 fn each_import_is_confirmed_as_soon_as_the_first() {
     let (mut world, mut history) = (World::new(3), History::new(1, 10));
     world.add_sender(&history);
-    let courier = world.add_member(LinkProfile::REFERENCE, &history);
+    let forwarder = world.add_member(LinkProfile::REFERENCE, &history);
     for _ in 0..6 {
-        world.get_replica(courier).import_events(&history.add_messages(1));
+        world.get_store(forwarder).import_events(&history.add_messages(1));
         world.run_until(3 * PROMISE, |world| {
-            world.devices[courier].replica.imported_topics.is_empty()
+            world.devices[forwarder].store.imported_topics.is_empty()
         });
-        world.run_until(PROMISE, |world| world.get_connectivity(courier).is_caught_up);
+        world.run_until(PROMISE, |world| world.get_connectivity(forwarder).is_caught_up);
     }
 }
 
@@ -536,10 +535,10 @@ fn each_import_is_confirmed_as_soon_as_the_first() {
 fn every_receipt_of_a_chunk_is_reported() {
     let (mut world, mut history) = (World::new(3), History::new(1, 1));
     let sender = world.add_sender(&history);
-    world.get_replica(sender).receipt_counts.clear();
+    world.get_store(sender).receipt_counts.clear();
     let chunks = Vec::from_iter((0..200).map(|_| history.add_message(Class::Bulk, None)));
-    world.get_replica(sender).queue_uploads(&chunks);
+    world.get_store(sender).queue_uploads(&chunks);
     world.run_for(PROMISE);
-    let counts = Vec::from_iter(world.devices[sender].replica.receipt_counts.values().copied());
+    let counts = Vec::from_iter(world.devices[sender].store.receipt_counts.values().copied());
     assert_eq!(counts, [3; 200]);
 }

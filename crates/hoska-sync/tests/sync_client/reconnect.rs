@@ -8,7 +8,8 @@ use crate::world::{LinkProfile, PROMISE, World};
 const MEMBER_COUNT: usize = 20;
 const OUTAGE_SECONDS: u32 = 3;
 
-/// Sends `rate` messages per second in concurrent pairs, which the homes store in different orders.
+/// Sends `rate` messages per second in concurrent pairs, which the primary replicas store in
+/// different orders.
 fn send_messages(
     world: &mut World,
     senders: [usize; 2],
@@ -17,9 +18,7 @@ fn send_messages(
     seconds: u32,
 ) {
     for _ in 0..seconds * rate / 2 {
-        senders
-            .iter()
-            .for_each(|it| world.get_replica(*it).queue_uploads(&history.add_messages(1)));
+        senders.iter().for_each(|it| world.get_store(*it).queue_uploads(&history.add_messages(1)));
         world.run_for(Duration::from_secs(2) / rate);
     }
 }
@@ -38,7 +37,7 @@ fn catch_up_under_live_traffic_costs_little_more_than_the_missed_messages() {
         let senders = [world.add_sender(&history), world.add_member(LinkProfile::FAST, &history)];
         let members = [(); MEMBER_COUNT].map(|()| {
             let member = world.add_device(profile, &[history.topic]);
-            world.get_replica(member).store_events(&history.events);
+            world.get_store(member).store_events(&history.events);
             member
         });
         world.run_for(PROMISE);
@@ -47,7 +46,7 @@ fn catch_up_under_live_traffic_costs_little_more_than_the_missed_messages() {
         world.page_delay = Duration::from_secs(page_delay_seconds);
         world.traffic.clear();
         for member in members {
-            world.get_replica(member).queue_uploads(&history.add_messages(has_drafts.into()));
+            world.get_store(member).queue_uploads(&history.add_messages(has_drafts.into()));
             world.set_offline(member, false);
         }
         send_messages(&mut world, senders, &mut history, rate, 10);
@@ -70,12 +69,12 @@ fn gap_is_filled_although_no_period_of_uptime_allows_a_comparison_a_list_and_a_f
     let device = world.add_device(profile, &[history.topic]);
     let mut stored = history.events.clone();
     stored.remove(stored.len() - 5);
-    world.get_replica(device).store_events(&stored);
+    world.get_store(device).store_events(&stored);
     for is_expected in [false, true] {
         world.set_offline(device, false);
         world.run_for(Duration::from_millis(4900));
         world.set_offline(device, true);
         world.run_for(PROMISE);
-        assert_eq!(world.devices[device].replica.has_events(&history.events), is_expected);
+        assert_eq!(world.devices[device].store.has_events(&history.events), is_expected);
     }
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hoska_sync::ConnectionId;
-use hoska_sync::store::{MAX_SYNC_AGE, Replica, TopicMode};
+use hoska_sync::store::{MAX_SYNC_AGE, SyncStore, TopicMode};
 use hoska_wire::Topic;
 use hoska_wire::frame::{DeviceFrame, Refusal, RelayFrame};
 
@@ -14,20 +14,20 @@ use crate::world::{LinkProfile, PROMISE, TestRelay, World};
 
 /// Applies the engine's rule.
 fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
-    let replica = &world.devices[device].replica;
-    [topic, replica.get_inbox()].iter().all(|topic| {
-        replica.synced_topics.contains(topic)
-            && replica.sync_times.get(topic).is_some_and(|time| {
-                (replica.resume_time..).contains(time) && world.now <= *time + MAX_SYNC_AGE
+    let store = &world.devices[device].store;
+    [topic, store.get_inbox()].iter().all(|topic| {
+        store.synced_topics.contains(topic)
+            && store.sync_times.get(topic).is_some_and(|time| {
+                (store.resume_time..).contains(time) && world.now <= *time + MAX_SYNC_AGE
             })
     })
 }
 
 /// Adds a draft, and returns the time until it is sealed.
 fn seal_draft(world: &mut World, device: usize, topic: Topic, timeout: Duration) -> Duration {
-    world.get_replica(device).groups_with_drafts.insert(topic);
+    world.get_store(device).groups_with_drafts.insert(topic);
     let elapsed = world.run_until(timeout, |world| can_seal(world, device, topic));
-    world.get_replica(device).groups_with_drafts.remove(&topic);
+    world.get_store(device).groups_with_drafts.remove(&topic);
     elapsed
 }
 
@@ -41,16 +41,16 @@ fn add_author(
     let mut topics = Vec::from_iter((0..group_count).map(|seed| History::new(100 + seed, 0).topic));
     topics.push(history.topic);
     let device = world.add_device(profile, &topics);
-    let replica = world.get_replica(device);
-    replica.set_topic(replica.get_inbox(), TopicMode::Subscribed);
-    replica.store_events(&history.events);
+    let store = world.get_store(device);
+    store.set_topic(store.get_inbox(), TopicMode::Subscribed);
+    store.store_events(&history.events);
     device
 }
 
 /// Saves a new control event.
 fn save_removal(world: &mut World, admin: usize, history: &mut History) {
     history.rotate_key();
-    world.get_replica(admin).queue_uploads(&history.events[history.events.len() - 1..]);
+    world.get_store(admin).queue_uploads(&history.events[history.events.len() - 1..]);
     world.wait_until_saved(admin, PROMISE);
 }
 
@@ -85,14 +85,14 @@ fn connection_that_resumes_is_compared_before_a_draft_is_sealed() {
         let stall = Duration::from_secs(stall_seconds);
         let end_time = world.now + stall;
         world.stall_link(author, stall);
-        world.get_replica(admin).queue_uploads(&history.add_messages(20));
+        world.get_store(admin).queue_uploads(&history.add_messages(20));
         world.run_for(Duration::from_secs(2));
         save_removal(&mut world, admin, &mut history);
         world.run_for(end_time - world.now);
         let elapsed = seal_draft(&mut world, author, history.topic, PROMISE);
         println!("{stall:?}: {elapsed:?}");
         let removal = &history.events[history.events.len() - 1..];
-        assert!(world.devices[author].replica.has_events(removal), "{stall:?}");
+        assert!(world.devices[author].store.has_events(removal), "{stall:?}");
     }
 }
 
@@ -102,9 +102,9 @@ fn recent_round_is_repeated_after_a_short_suspension() {
     world.relays.iter_mut().for_each(omit_live_events);
     seal_draft(&mut world, author, history.topic, PROMISE);
     save_removal(&mut world, admin, &mut history);
-    world.get_replica(author).resume_time = world.now;
+    world.get_store(author).resume_time = world.now;
     seal_draft(&mut world, author, history.topic, Duration::from_secs(1));
-    assert!(world.devices[author].replica.has_events(&history.events));
+    assert!(world.devices[author].store.has_events(&history.events));
 }
 
 #[test]
@@ -115,9 +115,9 @@ fn failover_with_2500_groups_on_2g_delivers_in_both_directions() {
     world.relays[edge].is_silent = true;
     world.run_for(Duration::from_secs(1));
     let start_time = world.now;
-    world.get_replica(sender).queue_uploads(&history.add_messages(1));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
     seal_draft(&mut world, author, history.topic, PROMISE);
-    world.get_replica(author).queue_uploads(&history.add_messages(1));
+    world.get_store(author).queue_uploads(&history.add_messages(1));
     for device in [author, sender] {
         world.wait_for_history(device, &history, PROMISE);
     }
@@ -129,7 +129,7 @@ fn failover_with_2500_groups_on_2g_delivers_in_both_directions() {
     let edge = world.find_edge(author);
     omit_live_events(&mut world.relays[edge]);
     for other in (100..2600).step_by(500).map(|seed| History::new(seed, 1)) {
-        world.get_replica(sender).queue_uploads(&other.events);
+        world.get_store(sender).queue_uploads(&other.events);
         world.wait_for_history(author, &other, PROMISE);
     }
 }
@@ -143,7 +143,7 @@ fn reconnection_with_2500_groups_on_2g_delivers_within_the_promise() {
     (0..3).for_each(|relay| world.reset_connection(author, relay));
     let start_time = world.now;
     seal_draft(&mut world, author, history.topic, 4 * PROMISE);
-    world.get_replica(author).queue_uploads(&history.add_messages(1));
+    world.get_store(author).queue_uploads(&history.add_messages(1));
     world.wait_for_history(member, &history, 4 * PROMISE);
     assert!(world.now < start_time + PROMISE, "the message is late: {:?}", world.now - start_time);
 }
@@ -158,7 +158,7 @@ fn removal_that_no_live_stream_has_named_binds_after_ten_seconds() {
         save_removal(&mut world, admin, &mut history);
         world.run_for(PROMISE);
         seal_draft(&mut world, author, history.topic, PROMISE);
-        assert!(world.devices[author].replica.has_events(&history.events));
+        assert!(world.devices[author].store.has_events(&history.events));
     }
 }
 
@@ -192,7 +192,7 @@ fn confirmation_from_before_a_partition_does_not_postpone_the_fallback() {
         let (mut world, history) = (World::new(6), History::new(1, 10));
         let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 12);
         for seed in 100..112 {
-            world.get_replica(author).queue_uploads(&History::new(seed, 1).events);
+            world.get_store(author).queue_uploads(&History::new(seed, 1).events);
         }
         world.run_for(PROMISE);
         let connectivity = world.get_connectivity(author);
@@ -204,14 +204,14 @@ fn confirmation_from_before_a_partition_does_not_postpone_the_fallback() {
             world.run_for(PROMISE);
         }
         let topics = Vec::from_iter((100..112).map(|seed| History::new(seed, 0).topic));
-        topics.iter().for_each(|topic| world.get_replica(author).mark_stale(*topic));
+        topics.iter().for_each(|topic| world.get_store(author).mark_stale(*topic));
         world.run_for(Duration::from_secs(1));
         for relay in (0..6).filter(|relay| !near.contains(relay)) {
             (world.relays[relay].side, world.relays[relay].is_port_closed) = (1, true);
             world.cut_connection(author, relay);
         }
         world.run_for(Duration::from_secs(partition_seconds));
-        world.get_replica(author).groups_with_drafts.extend(&topics);
+        world.get_store(author).groups_with_drafts.extend(&topics);
         world.run_until(Duration::from_secs(4), |world| {
             topics.iter().all(|topic| can_seal(world, author, *topic))
         });
@@ -233,7 +233,7 @@ fn start_partition() -> (World, History, usize) {
     world.set_offline(author, false);
     world.run_for(2 * PROMISE);
     seal_draft(&mut world, author, history.topic, PROMISE);
-    assert!(!world.devices[author].replica.has_events(&history.events));
+    assert!(!world.devices[author].store.has_events(&history.events));
     (world, history, author)
 }
 
@@ -241,9 +241,9 @@ fn start_partition() -> (World, History, usize) {
 fn other_relays_are_dialed_again_after_a_short_suspension_in_a_partition() {
     let (mut world, history, author) = start_partition();
     world.relays.iter_mut().for_each(|relay| relay.is_port_closed = false);
-    world.get_replica(author).resume_time = world.now;
+    world.get_store(author).resume_time = world.now;
     seal_draft(&mut world, author, history.topic, PROMISE);
-    assert!(world.devices[author].replica.has_events(&history.events));
+    assert!(world.devices[author].store.has_events(&history.events));
 }
 
 #[test]
@@ -252,25 +252,25 @@ fn new_connection_ends_the_sealing_without_a_confirmation() {
     world.relays.iter_mut().for_each(|relay| relay.is_port_closed = false);
     world.run_until(PROMISE, |world| world.get_connectivity(author).standby.is_some());
     seal_draft(&mut world, author, history.topic, PROMISE);
-    assert!(world.devices[author].replica.has_events(&history.events));
+    assert!(world.devices[author].store.has_events(&history.events));
 }
 
 #[test]
 fn relay_whose_connection_has_closed_is_redialed_before_a_draft_is_sealed() {
     let (mut world, mut history, author) = start_partition();
-    let (admin, holder) = (0, (world.find_edge(author) + 1) % 3);
-    world.relays[holder].is_port_closed = false;
-    omit_live_events(&mut world.relays[holder]);
+    let (admin, replica) = (0, (world.find_edge(author) + 1) % 3);
+    world.relays[replica].is_port_closed = false;
+    omit_live_events(&mut world.relays[replica]);
     world.set_offline(admin, false);
     world.run_for(2 * PROMISE);
     seal_draft(&mut world, author, history.topic, PROMISE);
     world.run_for(PROMISE);
     save_removal(&mut world, admin, &mut history);
-    assert!(!world.devices[author].replica.has_events(&history.events));
+    assert!(!world.devices[author].store.has_events(&history.events));
 
-    world.reset_connection(author, holder);
+    world.reset_connection(author, replica);
     seal_draft(&mut world, author, history.topic, PROMISE);
-    assert!(world.devices[author].replica.has_events(&history.events));
+    assert!(world.devices[author].store.has_events(&history.events));
 }
 
 #[test]
@@ -284,32 +284,32 @@ fn silent_edge_delays_a_draft_by_seconds_with_many_groups_on_2g() {
 }
 
 #[test]
-fn peers_stand_in_only_after_relays_were_unreachable_for_a_while() {
+fn peers_replace_relays_only_after_relays_were_unreachable_for_a_while() {
     let (mut world, _, [_, author]) = start_world(LinkProfile::SLOW, 300);
-    let is_unreachable = |world: &World| world.devices[author].replica.are_relays_unreachable;
+    let is_unreachable = |world: &World| world.devices[author].store.are_relays_unreachable;
     assert!(!is_unreachable(&world));
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
-    world.run_until(PROMISE, |world| world.devices[author].replica.synced_topics.is_empty());
+    world.run_until(PROMISE, |world| world.devices[author].store.synced_topics.is_empty());
     assert_eq!(world.run_until(PROMISE, is_unreachable).as_secs_f64().round(), 6.0);
     world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
     world.run_until(PROMISE, |world| !is_unreachable(world));
 }
 
 #[test]
-fn peers_stop_standing_in_after_a_short_suspension() {
+fn peers_stop_replacing_relays_after_a_short_suspension() {
     let (mut world, _, [_, author]) = start_world(LinkProfile::REFERENCE, 0);
-    let is_unreachable = |world: &World| world.devices[author].replica.are_relays_unreachable;
+    let is_unreachable = |world: &World| world.devices[author].store.are_relays_unreachable;
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
     world.run_until(2 * PROMISE, is_unreachable);
     world.run_for(Duration::from_millis(1));
-    world.get_replica(author).resume_time = world.now;
+    world.get_store(author).resume_time = world.now;
     world.run_for(Duration::from_secs(2));
     assert!(!is_unreachable(&world));
     world.run_until(PROMISE, is_unreachable);
 }
 
 #[test]
-fn peers_do_not_stand_in_while_a_late_handshake_advances() {
+fn peers_do_not_replace_relays_while_a_late_handshake_advances() {
     let (mut world, history) = (World::new(3), History::new(1, 10));
     for relay in &mut world.relays {
         (relay.is_silent, relay.handshake_cost) = (true, Duration::from_secs(3));
@@ -318,16 +318,16 @@ fn peers_do_not_stand_in_while_a_late_handshake_advances() {
     world.run_for(Duration::from_secs(4));
     world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
     world.run_until(PROMISE, |world| {
-        assert!(!world.devices[author].replica.are_relays_unreachable);
+        assert!(!world.devices[author].store.are_relays_unreachable);
         world.get_connectivity(author).edge.is_some()
     });
 }
 
 /// Applies the engine's rule.
-fn can_peers_stand_in(world: &World, device: usize, topic: Topic) -> bool {
-    let replica = &world.devices[device].replica;
-    replica.are_relays_unreachable
-        && replica.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic))
+fn can_fall_back_to_peers(world: &World, device: usize, topic: Topic) -> bool {
+    let store = &world.devices[device].store;
+    store.are_relays_unreachable
+        && store.redialed_groups.as_ref().is_none_or(|groups| groups.contains(&topic))
 }
 
 /// Raises the round trip by a second per second, as a transfer that fills a deep buffer does.
@@ -340,14 +340,14 @@ fn fill_buffer(world: &mut World, device: usize, round_trip: Duration) {
 }
 
 #[test]
-fn peers_do_not_stand_in_for_relays_behind_a_full_buffer() {
+fn peers_do_not_replace_relays_behind_a_full_buffer() {
     for round_trip in [6, 8, 10, 14].map(Duration::from_secs) {
         let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
         fill_buffer(&mut world, author, round_trip);
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
         let end_time = world.now + 12 * PROMISE;
         world.run_until(13 * PROMISE, |world| {
-            assert!(!can_peers_stand_in(world, author, history.topic), "{round_trip:?}");
+            assert!(!can_fall_back_to_peers(world, author, history.topic), "{round_trip:?}");
             world.now >= end_time
         });
     }
@@ -357,13 +357,13 @@ fn peers_do_not_stand_in_for_relays_behind_a_full_buffer() {
 /// same input as in an outage, during which a LAN must deliver within ten seconds.
 #[test]
 #[should_panic(expected = "peers stand in for relays that are only slow")]
-fn peers_do_not_stand_in_after_a_sudden_delay() {
+fn peers_do_not_replace_relays_after_a_sudden_delay() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
     world.devices[author].profile.round_trip = 2 * PROMISE;
-    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.get_store(author).groups_with_drafts.insert(history.topic);
     world.run_for(MAX_SYNC_AGE);
-    let can_stand_in = can_peers_stand_in(&world, author, history.topic);
-    assert!(!can_stand_in, "peers stand in for relays that are only slow");
+    let can_fall_back = can_fall_back_to_peers(&world, author, history.topic);
+    assert!(!can_fall_back, "peers stand in for relays that are only slow");
 }
 
 #[test]
@@ -381,14 +381,14 @@ fn draft_costs_one_round_trip_behind_a_full_buffer() {
 
 /// The late frames are also those of a full buffer, so the device waits for one such round trip.
 #[test]
-fn peers_stand_in_one_presumed_round_trip_after_a_brief_return_of_the_uplink() {
+fn peers_replace_relays_one_presumed_round_trip_after_a_brief_return_of_the_uplink() {
     measure_wait_after_a_brief_return();
 }
 
 /// An expected failure of the README's known issues.
 #[test]
 #[should_panic(expected = "a LAN delivery takes over ten seconds")]
-fn peers_stand_in_within_ten_seconds_after_a_brief_return_of_the_uplink() {
+fn peers_replace_relays_within_ten_seconds_after_a_brief_return_of_the_uplink() {
     assert!(
         measure_wait_after_a_brief_return() <= PROMISE,
         "a LAN delivery takes over ten seconds"
@@ -401,8 +401,8 @@ fn measure_wait_after_a_brief_return() -> Duration {
     world.run_for(Duration::from_millis(12_200));
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
     world.cut_connections(author);
-    world.get_replica(author).groups_with_drafts.insert(history.topic);
-    world.run_until(PROMISE * 3 / 2, |world| can_peers_stand_in(world, author, history.topic))
+    world.get_store(author).groups_with_drafts.insert(history.topic);
+    world.run_until(PROMISE * 3 / 2, |world| can_fall_back_to_peers(world, author, history.topic))
 }
 
 #[test]
@@ -411,13 +411,13 @@ fn earlier_stalls_do_not_hide_a_gap() {
     for _ in 0..4 {
         seal_draft(&mut world, author, history.topic, PROMISE);
         world.stall_link(author, Duration::from_secs(12));
-        world.run_until(MAX_SYNC_AGE, |world| world.devices[author].replica.sync_times.is_empty());
+        world.run_until(MAX_SYNC_AGE, |world| world.devices[author].store.sync_times.is_empty());
         world.run_for(Duration::from_secs(12));
     }
 }
 
 #[test]
-fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
+fn peers_do_not_replace_relays_for_a_draft_that_follows_the_return_of_relays() {
     let cases = [false, true].map(|is_refused| (20..28).map(move |seconds| (is_refused, seconds)));
     for (is_refused, outage_seconds) in cases.into_iter().flatten() {
         let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
@@ -430,18 +430,18 @@ fn peers_do_not_stand_in_for_a_draft_that_follows_the_return_of_relays() {
         set_outage(&mut world, true);
         world.cut_connections(author);
         world.run_for(Duration::from_secs(outage_seconds));
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
         let timeout = Duration::from_secs(7);
-        world.run_until(timeout, |world| can_peers_stand_in(world, author, history.topic));
-        world.get_replica(author).groups_with_drafts.clear();
+        world.run_until(timeout, |world| can_fall_back_to_peers(world, author, history.topic));
+        world.get_store(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(100));
 
         set_outage(&mut world, false);
         // The first response follows two round trips, so it takes up to 4.8 s.
         world.devices[author].profile.round_trip *= outage_seconds as u32 - 19;
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
         world.run_until(2 * PROMISE, |world| {
-            assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
+            assert!(!can_fall_back_to_peers(world, author, history.topic), "{outage_seconds} s");
             can_seal(world, author, history.topic)
         });
     }
@@ -453,21 +453,21 @@ fn first_draft_does_not_share_the_redial_of_earlier_work() {
     world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
     world.cut_connections(author);
     world.run_for(2 * PROMISE);
-    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.get_store(author).groups_with_drafts.insert(history.topic);
     world.run_for(Duration::from_secs(7));
-    assert!(can_peers_stand_in(&world, author, history.topic));
+    assert!(can_fall_back_to_peers(&world, author, history.topic));
 
     world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
-    world.get_replica(author).groups_to_redial.insert(history.topic);
+    world.get_store(author).groups_to_redial.insert(history.topic);
     world.run_for(Duration::from_micros(1));
     world.run_until(PROMISE, |world| {
-        assert!(!can_peers_stand_in(world, author, history.topic));
+        assert!(!can_fall_back_to_peers(world, author, history.topic));
         can_seal(world, author, history.topic)
     });
 }
 
 #[test]
-fn attempt_that_follows_a_draft_is_kept_until_peers_stand_in() {
+fn attempt_that_follows_a_draft_is_kept_until_peers_replace_relays() {
     for outage_seconds in 20..40 {
         let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
         world.relays.iter_mut().for_each(|relay| relay.is_silent = true);
@@ -480,9 +480,9 @@ fn attempt_that_follows_a_draft_is_kept_until_peers_stand_in() {
         world.relays.iter_mut().for_each(|relay| relay.is_silent = false);
         // The first response follows two round trips.
         world.devices[author].profile.round_trip = Duration::from_millis(2700);
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
         world.run_until(PROMISE, |world| {
-            assert!(!can_peers_stand_in(world, author, history.topic), "{outage_seconds} s");
+            assert!(!can_fall_back_to_peers(world, author, history.topic), "{outage_seconds} s");
             world.get_connectivity(author).edge.is_some()
         });
     }
@@ -492,7 +492,7 @@ fn attempt_that_follows_a_draft_is_kept_until_peers_stand_in() {
 /// just restarted, as in the next test.
 #[test]
 #[should_panic(expected = "the wait leaves a LAN less than a second")]
-fn peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung() {
+fn peers_replace_relays_within_ten_seconds_while_distant_relays_stay_hung() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
     // A relay accepts a connection after two round trips.
     world.devices[author].profile.round_trip = Duration::from_millis(1200);
@@ -501,22 +501,22 @@ fn peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung() {
     world.run_for(2 * PROMISE);
     let (timeout, mut max_wait) = (Duration::from_secs(11), Duration::ZERO);
     for _ in 0..20 {
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
-        let is_ready = |world: &World| can_peers_stand_in(world, author, history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
+        let is_ready = |world: &World| can_fall_back_to_peers(world, author, history.topic);
         max_wait = max_wait.max(world.run_until(timeout, is_ready));
-        world.get_replica(author).groups_with_drafts.clear();
+        world.get_store(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(700));
     }
     assert!(max_wait <= MAX_SYNC_AGE, "the wait leaves a LAN less than a second");
 }
 
 #[test]
-fn peers_do_not_stand_in_for_hung_relays_that_have_restarted() {
+fn peers_do_not_replace_hung_relays_that_have_restarted() {
     check_wait_for_restarted_relays(3);
 }
 
 #[test]
-fn peers_do_not_stand_in_for_a_relay_that_returns_beside_a_hung_one() {
+fn peers_do_not_replace_a_relay_that_returns_beside_a_hung_one() {
     check_wait_for_restarted_relays(2);
 }
 
@@ -547,9 +547,9 @@ fn check_wait_for_restarted_relays(restarted_count: usize) {
     }
     // A relay accepts a connection after two round trips.
     world.devices[author].profile.round_trip = Duration::from_secs(2);
-    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.get_store(author).groups_with_drafts.insert(history.topic);
     world.run_until(2 * PROMISE, |world| {
-        assert!(!can_peers_stand_in(world, author, history.topic));
+        assert!(!can_fall_back_to_peers(world, author, history.topic));
         world.get_connectivity(author).edge.is_some()
     });
 }
@@ -569,30 +569,30 @@ fn start_refusals() -> (World, Topic, usize) {
         world.reset_connection(author, index);
     }
     world.run_for(2 * PROMISE);
-    world.get_replica(author).groups_with_drafts.insert(history.topic);
+    world.get_store(author).groups_with_drafts.insert(history.topic);
     (world, history.topic, author)
 }
 
 #[test]
-fn peers_stand_in_for_relays_until_those_admit_the_device() {
+fn peers_replace_relays_for_relays_until_those_admit_the_device() {
     for round_trip in [300, 1200, 2000].map(Duration::from_millis) {
         let (mut world, topic, author) = start_refusals();
-        world.run_until(MAX_SYNC_AGE, |world| can_peers_stand_in(world, author, topic));
-        world.get_replica(author).groups_with_drafts.clear();
+        world.run_until(MAX_SYNC_AGE, |world| can_fall_back_to_peers(world, author, topic));
+        world.get_store(author).groups_with_drafts.clear();
         world.run_for(Duration::from_millis(100));
 
         world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
         world.devices[author].profile.round_trip = round_trip;
-        world.get_replica(author).groups_with_drafts.insert(topic);
+        world.get_store(author).groups_with_drafts.insert(topic);
         world.run_until(3 * PROMISE, |world| {
-            assert!(!can_peers_stand_in(world, author, topic), "{round_trip:?}");
+            assert!(!can_fall_back_to_peers(world, author, topic), "{round_trip:?}");
             can_seal(world, author, topic)
         });
     }
 }
 
 #[test]
-fn peers_do_not_stand_in_before_overloaded_relays_are_dialed_again() {
+fn peers_do_not_replace_relays_before_overloaded_relays_are_dialed_again() {
     for seed in 1..10 {
         let (mut world, history) = (World::new(2), History::new(seed, 10));
         // Each further device changes the author's jitter.
@@ -601,11 +601,11 @@ fn peers_do_not_stand_in_before_overloaded_relays_are_dialed_again() {
             refuse_devices(relay, Refusal::Overloaded { retry_after_ms: 5000 });
         }
         let author = add_author(&mut world, LinkProfile::SLOW, &history, 0);
-        world.get_replica(author).groups_with_drafts.insert(history.topic);
+        world.get_store(author).groups_with_drafts.insert(history.topic);
         world.run_for(Duration::from_secs(3));
         world.relays.iter_mut().for_each(|relay| relay.tamper = Box::new(|frame| vec![frame]));
         world.run_until(2 * PROMISE, |world| {
-            assert!(!can_peers_stand_in(world, author, history.topic), "seed {seed}");
+            assert!(!can_fall_back_to_peers(world, author, history.topic), "seed {seed}");
             can_seal(world, author, history.topic)
         });
     }
@@ -618,13 +618,13 @@ fn handshake_ends_an_outage_although_another_relay_has_refused() {
     world.relays[1..].iter_mut().for_each(|relay| relay.is_port_closed = true);
     let author = add_author(&mut world, LinkProfile::SLOW, &history, 0);
     world.run_for(4 * PROMISE);
-    assert!(world.devices[author].replica.are_relays_unreachable);
+    assert!(world.devices[author].store.are_relays_unreachable);
     world.relays[1].is_port_closed = false;
     world.run_until(PROMISE, |world| {
         world.get_connectivity(author).edge.is_some_and(|id| world.find_relay(id) == 1)
     });
     world.run_for(Duration::from_millis(1));
-    assert!(!world.devices[author].replica.are_relays_unreachable);
+    assert!(!world.devices[author].store.are_relays_unreachable);
 }
 
 #[test]
@@ -638,17 +638,17 @@ fn device_connects_if_a_relay_takes_eight_seconds_to_respond() {
 }
 
 #[test]
-fn overloaded_holder_pauses_no_other_path() {
+fn overloaded_replica_pauses_no_other_path() {
     let mut world = World::new(8);
     let histories = Vec::from_iter((1..=20).map(|seed| History::new(seed, 20)));
     histories.iter().for_each(|history| _ = world.add_sender(history));
     let topics = Vec::from_iter(histories.iter().map(|history| history.topic));
     let device = world.add_device(LinkProfile::REFERENCE, &topics);
-    world.overloaded_holder = Some(world.rank_holders(topics[0])[0]);
+    world.overloaded_replica = Some(world.rank_replicas(topics[0])[0]);
     world.traffic.clear();
     let elapsed = world.run_until(3 * PROMISE, |world| {
-        let replica = &world.devices[device].replica;
-        topics.iter().all(|topic| replica.confirmed_topics.contains(topic))
+        let store = &world.devices[device].store;
+        topics.iter().all(|topic| store.confirmed_topics.contains(topic))
     });
     assert!(world.traffic.contains_key("Overloaded"));
     assert!(elapsed < Duration::from_secs(4), "{elapsed:?}");

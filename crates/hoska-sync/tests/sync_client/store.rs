@@ -1,4 +1,4 @@
-//! A replica in memory that records what the client does to it.
+//! A store in memory that records what the client does to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +7,7 @@ use hoska_base::Error;
 use hoska_group::{RevocationInbox, UserLog};
 use hoska_sync::Time;
 use hoska_sync::store::{
-    Changes, LookupOutcomes, Presence, Replica, Request, SyncTime, TopicInterest, TopicMode,
+    Changes, LookupOutcomes, Presence, Request, SyncStore, SyncTime, TopicInterest, TopicMode,
     Upload, UploadPosition, UploadReport,
 };
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
@@ -16,7 +16,7 @@ use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, ShortId, SignedDirectory, Topic, WrapHint,
 };
 
-pub struct MemoryReplica {
+pub struct MemoryStore {
     /// Set by the world before each step.
     pub now: Time,
     pub is_disk_full: bool,
@@ -51,7 +51,7 @@ pub struct MemoryReplica {
     changes: Changes,
 }
 
-impl MemoryReplica {
+impl MemoryStore {
     pub fn new(network: Network, inbox: Topic) -> Self {
         Self {
             now: Time::ZERO,
@@ -145,7 +145,7 @@ impl MemoryReplica {
     }
 }
 
-impl Replica for MemoryReplica {
+impl SyncStore for MemoryStore {
     fn get_network(&self) -> &Network {
         &self.network
     }
@@ -172,7 +172,7 @@ impl Replica for MemoryReplica {
         let to_interest = |(&topic, &mode)| TopicInterest {
             topic,
             mode,
-            has_imports: mode == TopicMode::Carried || self.imported_topics.contains(&topic),
+            has_imports: mode == TopicMode::Forwarded || self.imported_topics.contains(&topic),
             wrap_hint: WrapHint([0; 4]),
             control_epochs: 0..=Epoch::MAX,
             message_epochs: Some(1..=Epoch::MAX),
@@ -180,7 +180,7 @@ impl Replica for MemoryReplica {
         Ok(self.topics.iter().map(to_interest).collect())
     }
 
-    fn finish_carrying(&mut self, topic: Topic) -> Result<(), Error> {
+    fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error> {
         if !self.imported_topics.remove(&topic) {
             self.topics.remove(&topic);
         }
@@ -297,7 +297,7 @@ impl Replica for MemoryReplica {
 
     fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
         let is_held = |envelope: &Envelope| {
-            self.topics.get(&envelope.topic()) == Some(&TopicMode::Carried)
+            self.topics.get(&envelope.topic()) == Some(&TopicMode::Forwarded)
                 || envelope.header().iter_dependencies().any(|id| !self.events.contains_key(&id))
         };
         let get_presence = |id| match self.events.get(id) {

@@ -17,7 +17,7 @@ use hoska_wire::signature::SigningKey;
 use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, Topic, codec};
 
 use crate::history::History;
-use crate::store::MemoryReplica;
+use crate::store::MemoryStore;
 
 const SEGMENT_LENGTH: usize = 1400;
 const RELAY_DELAY: Duration = Duration::from_millis(1);
@@ -48,7 +48,7 @@ impl LinkProfile {
 
 pub struct TestDevice {
     pub client: Client,
-    pub replica: MemoryReplica,
+    pub store: MemoryStore,
     pub profile: LinkProfile,
     /// When the downlink and the uplink finish what is queued.
     idle_times: [Time; 2],
@@ -124,7 +124,7 @@ pub struct World {
     /// The one-way delay between relays.
     pub relay_delay: Duration,
     /// Refuses every comparison that another relay forwards, for five seconds.
-    pub overloaded_holder: Option<usize>,
+    pub overloaded_replica: Option<usize>,
     /// What new devices start with.
     network: Network,
     operator_key: SigningKey,
@@ -161,7 +161,7 @@ impl World {
             traffic: BTreeMap::new(),
             page_delay: Duration::ZERO,
             relay_delay: RELAY_DELAY,
-            overloaded_holder: None,
+            overloaded_replica: None,
             network,
             operator_key,
             directory,
@@ -178,18 +178,18 @@ impl World {
     pub fn add_device(&mut self, profile: LinkProfile, topics: &[Topic]) -> usize {
         let index = self.devices.len();
         let inbox = Topic(*blake3::hash(&index.to_be_bytes()).as_bytes());
-        let mut replica = MemoryReplica::new(self.network.clone(), inbox);
-        topics.iter().for_each(|topic| replica.set_topic(*topic, TopicMode::Subscribed));
-        let client = Client::new(&replica, index as u64);
+        let mut store = MemoryStore::new(self.network.clone(), inbox);
+        topics.iter().for_each(|topic| store.set_topic(*topic, TopicMode::Subscribed));
+        let client = Client::new(&store, index as u64);
         let idle_times = [self.now; 2];
-        self.devices.push(TestDevice { client, replica, profile, idle_times, has_input: true });
+        self.devices.push(TestDevice { client, store, profile, idle_times, has_input: true });
         index
     }
 
     /// Adds a device that has `history` and waits until it has both connections and is idle.
     pub fn add_member(&mut self, profile: LinkProfile, history: &History) -> usize {
         let index = self.add_device(profile, &[history.topic]);
-        self.get_replica(index).store_events(&history.events);
+        self.get_store(index).store_events(&history.events);
         self.run_until(PROMISE, |world| world.get_connectivity(index).standby.is_some());
         self.run_for(Duration::from_secs(2));
         index
@@ -198,14 +198,14 @@ impl World {
     /// Adds a device that publishes `history`, and waits until that is saved.
     pub fn add_sender(&mut self, history: &History) -> usize {
         let index = self.add_device(LinkProfile::FAST, &[history.topic]);
-        self.get_replica(index).queue_uploads(&history.events);
+        self.get_store(index).queue_uploads(&history.events);
         self.wait_until_saved(index, 10 * PROMISE);
         self.run_for(Duration::from_secs(1));
         index
     }
 
     pub fn wait_until_saved(&mut self, device: usize, timeout: Duration) -> Duration {
-        self.run_until(timeout, |world| world.devices[device].replica.unsaved.is_empty())
+        self.run_until(timeout, |world| world.devices[device].store.unsaved.is_empty())
     }
 
     pub fn wait_for_history(
@@ -214,7 +214,7 @@ impl World {
         history: &History,
         timeout: Duration,
     ) -> Duration {
-        self.run_until(timeout, |world| world.devices[device].replica.has_events(&history.events))
+        self.run_until(timeout, |world| world.devices[device].store.has_events(&history.events))
     }
 
     /// Sends ten messages per second for 20 s, and returns the highest latency at any of `receivers`.
@@ -227,26 +227,25 @@ impl World {
         let mut sends = Vec::new();
         for _ in 0..200 {
             let events = history.add_messages(1);
-            self.get_replica(sender).queue_uploads(&events);
+            self.get_store(sender).queue_uploads(&events);
             sends.extend(events.into_iter().map(|event| (event, self.now)));
             self.run_for(Duration::from_millis(100));
         }
         let mut max_latency = Duration::ZERO;
         for &receiver in receivers {
             self.wait_for_history(receiver, history, PROMISE);
-            let replica = &self.devices[receiver].replica;
-            let latencies =
-                sends.iter().map(|(event, time)| replica.get_arrival_time(event) - *time);
+            let store = &self.devices[receiver].store;
+            let latencies = sends.iter().map(|(event, time)| store.get_arrival_time(event) - *time);
             max_latency = latencies.fold(max_latency, Duration::max);
         }
         max_latency
     }
 
-    /// Returns the replica for a change, after which the client gets a step.
-    pub fn get_replica(&mut self, device: usize) -> &mut MemoryReplica {
+    /// Returns the store for a change, after which the client gets a step.
+    pub fn get_store(&mut self, device: usize) -> &mut MemoryStore {
         let device = &mut self.devices[device];
-        (device.has_input, device.replica.now) = (true, self.now);
-        &mut device.replica
+        (device.has_input, device.store.now) = (true, self.now);
+        &mut device.store
     }
 
     pub fn get_connectivity(&self, device: usize) -> Connectivity {
@@ -261,8 +260,8 @@ impl World {
         self.relays.iter().position(|relay| relay.key.public_key() == id).unwrap()
     }
 
-    /// Returns the indices of the homes of `topic`, then those of its stand-ins.
-    pub fn rank_holders(&self, topic: Topic) -> Vec<usize> {
+    /// Returns the indices of the primary replicas of `topic`, then those of its fallback replicas.
+    pub fn rank_replicas(&self, topic: Topic) -> Vec<usize> {
         let ids = rank_relays(&self.directory, get_partition(&topic));
         ids.into_iter().map(|id| self.find_relay(id)).collect()
     }
@@ -441,8 +440,8 @@ impl World {
 
     fn run_device(&mut self, index: usize) {
         let (device, mut calls) = (&mut self.devices[index], RecordedCalls::default());
-        (device.has_input, device.replica.now) = (false, self.now);
-        device.client.step(&mut device.replica, &mut calls, self.now);
+        (device.has_input, device.store.now) = (false, self.now);
+        device.client.step(&mut device.store, &mut calls, self.now);
         let handshake_time = self.now.max(device.idle_times[1]) + 2 * device.profile.round_trip;
         for (connection, relay) in calls.connects {
             count_traffic(&mut self.traffic, "Connect", 0);
@@ -478,9 +477,9 @@ impl World {
                     codec::write_frame(&frame, &mut bytes);
                     let event = Event::Bytes(Endpoint::Relay(relay, accepted), bytes);
                     self.schedule(self.now + self.page_delay, event);
-                } else if let DeviceFrame::Compare { request_id, holder, .. } = frame
-                    && let Some(overloaded) = self.overloaded_holder.filter(|it| *it != relay)
-                    && holder == to_relay_prefix(&self.relays[overloaded].key.public_key())
+                } else if let DeviceFrame::Compare { request_id, replica, .. } = frame
+                    && let Some(overloaded) = self.overloaded_replica.filter(|it| *it != relay)
+                    && replica == to_relay_prefix(&self.relays[overloaded].key.public_key())
                 {
                     let refusal = Refusal::Overloaded { retry_after_ms: 5000 };
                     let mut bytes = Vec::new();
@@ -557,7 +556,7 @@ impl World {
                             RelayFrame::Refused { .. } => "Refused",
                             RelayFrame::Broadcast { .. } => "Broadcast",
                             RelayFrame::Idle => "Idle",
-                            RelayFrame::Checkpoint { .. } => "Checkpoint",
+                            RelayFrame::DigestChanged { .. } => "DigestChanged",
                             RelayFrame::Skipped(_) => "Skipped",
                             _ => "Other",
                         };

@@ -114,23 +114,24 @@ fn stranger_carries_a_group_that_it_cannot_read() {
     check_carried_message(false);
 }
 
-/// The author and the courier exchange files only, and the courier never meets the recipient.
-fn check_carried_message(is_courier_member: bool) {
+/// The author and the forwarding device exchange files only, and the forwarding device never meets
+/// the recipient.
+fn check_carried_message(is_forwarder_member: bool) {
     let fixture = Fixture::start(3);
-    let (author, mut courier) =
+    let (author, mut forwarder) =
         (fixture.start_user("author", OFFLINE), fixture.start_user("courier", OFFLINE));
     let recipient = fixture.start_user("recipient", ONLINE);
     let group_id = author.create_group_with("Upriver", &[&recipient]);
-    if is_courier_member {
-        author.add_members(group_id, vec![courier.get_contact()], Role::Member).unwrap();
+    if is_forwarder_member {
+        author.add_members(group_id, vec![forwarder.get_contact()], Role::Member).unwrap();
     }
     author.send_text(group_id, "we need a boat");
-    courier.import_from(&author);
+    forwarder.import_from(&author);
 
-    courier.restart(ONLINE).unwrap();
+    forwarder.restart(ONLINE).unwrap();
     recipient.wait_for_text(group_id, "we need a boat");
     assert_eq!(recipient.get_history(group_id), author.get_history(group_id));
-    assert_eq!(courier.list_groups().unwrap().len(), usize::from(is_courier_member));
+    assert_eq!(forwarder.list_groups().unwrap().len(), usize::from(is_forwarder_member));
     assert_eq!(author.get_connectivity().unwrap().sent_bytes, 0);
 }
 

@@ -86,11 +86,11 @@ impl FutureAdmin {
 #[test]
 fn unknown_content_is_not_unread_and_an_unknown_operation_is_held_with_a_warning() {
     let fixture = Fixture::start(3);
-    let [bob, courier] = ["bob", "courier"].map(|name| fixture.start_user(name, ONLINE));
+    let [bob, forwarder] = ["bob", "courier"].map(|name| fixture.start_user(name, ONLINE));
     let publish = |envelopes: &[Envelope]| {
         let mut lines = Vec::new();
         envelopes.iter().for_each(|envelope| encode_line(envelope, &mut lines));
-        courier.import_events(&lines[..]).unwrap();
+        forwarder.import_events(&lines[..]).unwrap();
     };
     let (mut admin, events) = FutureAdmin::create_group(&bob.get_contact());
     let group_id: GroupId = admin.key.group;

@@ -1,4 +1,4 @@
-//! Ordinary mishaps after which nobody may read more than they should.
+//! Ordinary membership faults after which nobody may read more than they should.
 
 use std::thread;
 use std::time::Duration;

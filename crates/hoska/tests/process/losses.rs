@@ -1,4 +1,4 @@
-//! Ordinary mishaps that must cost no member its membership or its messages.
+//! Ordinary membership faults that must cost no member its membership or its messages.
 
 use hoska::process::DeviceProcess;
 use hoska_device::model::*;

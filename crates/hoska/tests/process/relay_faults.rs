@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hoska::process::{DeviceProcess, Signal};
 use hoska_device::model::{GroupId, OperationState, Role};
 use hoska_relay::RelayConfig;
-use hoska_wire::placement::{HOME_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 use hoska_wire::{Class, Envelope};
 
 use crate::support::load::Load;
@@ -55,7 +55,7 @@ fn check_first_relay_has_everything(fixture: &mut Fixture, mut load: Load) {
     load.check_relays_have(&histories);
 }
 
-/// Returns the homes of a group, and then its stand-ins.
+/// Returns the primary replicas of a group, and then its fallback replicas.
 fn rank_relay_indexes(fixture: &Fixture, group_id: GroupId) -> Vec<usize> {
     let ranking = rank_relays(fixture.cluster.operator.directory(), get_partition(&group_id));
     ranking.into_iter().map(|id| fixture.find_relay_index(id)).collect()
@@ -184,26 +184,26 @@ fn devices_upload_again_what_all_relays_lost() {
 }
 
 #[test]
-fn stand_ins_save_while_all_homes_are_down_and_then_hand_over() {
+fn fallback_replicas_save_while_all_primaries_are_down_and_then_hand_over() {
     let mut fixture = Fixture::start(5);
     let mut load = Load::start(&fixture);
     let indexes = rank_relay_indexes(&fixture, load.group_ids[0]);
-    let (homes, stand_ins) = indexes.split_at(HOME_COUNT);
+    let (primaries, fallback_replicas) = indexes.split_at(PRIMARY_COUNT);
 
-    fixture.kill_relays(homes);
+    fixture.kill_relays(primaries);
     load.wait_for_progress();
-    fixture.restart_relays(homes);
+    fixture.restart_relays(primaries);
     load.wait_for_progress();
     let histories = load.finish();
     load.stop_senders();
 
     wait_for_replication(&fixture, &indexes);
-    stand_ins.iter().for_each(|&index| fixture.cluster.relays[index].erase_data().unwrap());
+    fallback_replicas.iter().for_each(|&index| fixture.cluster.relays[index].erase_data().unwrap());
     load.check_relays_have(&histories);
 }
 
 #[test]
-fn members_catch_up_save_and_invite_while_all_homes_are_paused() {
+fn members_catch_up_save_and_invite_while_all_primaries_are_paused() {
     let mut fixture = Fixture::start(5);
     let [mut alice, mut bob, carol, dave] =
         ["alice", "bob", "carol", "dave"].map(|name| fixture.start_user(name, ONLINE));
@@ -218,8 +218,8 @@ fn members_catch_up_save_and_invite_while_all_homes_are_paused() {
     carol.wait_for_membership(group_id, true, TIMEOUT).unwrap();
     carol.wait_for_text(group_id, "before");
     alice.process.stop().unwrap();
-    for &home in &rank_relay_indexes(&fixture, group_id)[..HOME_COUNT] {
-        fixture.cluster.relays[home].process.send_signal(Signal::STOP).unwrap();
+    for &primary in &rank_relay_indexes(&fixture, group_id)[..PRIMARY_COUNT] {
+        fixture.cluster.relays[primary].process.send_signal(Signal::STOP).unwrap();
     }
 
     carol.wait_until_saved(carol.send_text(group_id, "during"), TIMEOUT).unwrap();

@@ -150,7 +150,7 @@ impl Cluster {
         self.nodes[index].relay.as_ref().unwrap().get_status()
     }
 
-    /// Returns the homes of `topic`, and then its stand-ins.
+    /// Returns the primary replicas of `topic`, and then its fallback replicas.
     pub fn rank_relays(&self, topic: Topic) -> Vec<RelayIndex> {
         rank_relays(&self.directory, get_partition(&topic))
             .iter()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::frame::{Holder, SubscriptionMode};
+use hoska_wire::frame::{Replica, SubscriptionMode};
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
@@ -47,11 +47,11 @@ impl Cluster {
         &mut self,
         edge: RelayIndex,
         topic: Topic,
-        holder: Holder,
+        replica: Replica,
         query: Query,
     ) -> &Outcome {
         let device = self.connect_device(edge);
-        let request = self.devices[device].send_query(topic, holder, query);
+        let request = self.devices[device].send_query(topic, replica, query);
         self.wait_for_outcome(device, request)
     }
 
@@ -71,7 +71,7 @@ impl Cluster {
         topic: Topic,
         max_bytes: u32,
     ) -> Vec<Envelope> {
-        let (holder, mut stored) = (Holder::Exactly(self.get_id(index)), Vec::new());
+        let (replica, mut stored) = (Replica::Exactly(self.get_id(index)), Vec::new());
         for class in Class::ALL {
             let mut position = Some((0, 0));
             while let Some((first, skip)) = position {
@@ -81,7 +81,7 @@ impl Cluster {
                     end: None,
                     max_bytes,
                 };
-                let outcome = self.run_query(index, topic, holder, query);
+                let outcome = self.run_query(index, topic, replica, query);
                 let Some(Answer::Read { envelopes, next }) = &outcome.answer else {
                     panic!("expected a page: {outcome:?}");
                 };

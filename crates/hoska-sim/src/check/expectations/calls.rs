@@ -61,10 +61,10 @@ pub(super) fn list_saved_events(simulation: &Simulation) -> BTreeSet<Id> {
     let relays = simulation.world.relays.iter();
     let logs = Vec::from_iter(relays.map(|relay| (relay.read_log(), &relay.damaged_ids)));
     let is_saved = |event: &&Event| {
-        let holders = logs.iter().filter(|(log, damaged_ids)| {
+        let replicas = logs.iter().filter(|(log, damaged_ids)| {
             !damaged_ids.contains(&event.id) && contains_event(log, event)
         });
-        simulation.saved_ids.contains(&event.id) || holders.count() >= SAVED_RECEIPT_COUNT
+        simulation.saved_ids.contains(&event.id) || replicas.count() >= SAVED_RECEIPT_COUNT
     };
     let events = simulation.history.iter_events();
     let events = events.filter(|event| !matches!(event.body, Body::Notice { .. }));

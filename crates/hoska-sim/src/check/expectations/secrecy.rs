@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 
 use super::calls::{get_author, iter_grants, list_saved_events};
 use crate::Simulation;
@@ -22,7 +22,8 @@ pub struct Reconnections {
 
 struct Reconnection {
     time: Duration,
-    /// The control events that were saved by then, each with those of its holders that the device knew.
+    /// The control events that were saved by then, each with those of its replicas that the device
+    /// knew.
     saved_events: Vec<(Id, Vec<usize>)>,
 }
 
@@ -30,7 +31,7 @@ struct Reconnection {
 pub fn record_reconnection(simulation: &mut Simulation, device: usize) {
     let network = simulation.engine(device).get_network();
     let directory = network.verify_directory().cloned().unwrap_or_default();
-    let list_holders = |id| {
+    let list_replicas = |id| {
         let relays = simulation.world.relays.iter().enumerate();
         let known_relays = relays.filter(|(_, relay)| directory.find_relay(&relay.id).is_some());
         let indexes = known_relays.map(|(index, _)| index);
@@ -43,7 +44,7 @@ pub fn record_reconnection(simulation: &mut Simulation, device: usize) {
             .is_some_and(|event| matches!(event.body, Body::Control(_)))
     };
     let ids = list_saved_events(simulation).into_iter().filter(is_control);
-    let (time, saved_events) = (simulation.get_time(), ids.map(list_holders).collect());
+    let (time, saved_events) = (simulation.get_time(), ids.map(list_replicas).collect());
     simulation
         .expectations
         .reconnections
@@ -62,14 +63,14 @@ pub fn record_message(simulation: &mut Simulation, device: usize, id: Id) {
     };
     let faults = &expectations.relay_faults;
     // In a partition, an event binds the devices that reach a working relay which has it.
-    let is_binding = |(id, holders): &&(Id, Vec<usize>)| {
+    let is_binding = |(id, replicas): &&(Id, Vec<usize>)| {
         let seal_time = seals[id].time;
         let is_source = |&relay: &usize| {
             !faults.was_faulty_since(world, relay, seal_time)
                 && faults.was_reachable_since(world, (device, relay), *time)
         };
         faults.is_tolerated_since(world, seal_time)
-            && (!faults.was_partitioned_since(world, seal_time) || holders.iter().any(is_source))
+            && (!faults.was_partitioned_since(world, seal_time) || replicas.iter().any(is_source))
     };
     let ids = saved_events.iter().filter(is_binding).map(|(id, _)| *id).collect();
     expectations.reconnections.bindings.insert(id, ids);
@@ -121,14 +122,14 @@ fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: A
     let is_revoked_by = |log: &Log| {
         let is_revoked = log.is_revoked(reader.device);
         // A later reset can keep the device, and so can a recovery in the same generation.
-        let is_revived = |union: &Log| match union.get_generation().cmp(&log.get_generation()) {
+        let is_reactivated = |union: &Log| match union.get_generation().cmp(&log.get_generation()) {
             Ordering::Less => false,
             Ordering::Equal if is_revoked => union.is_live(reader.device),
             _ => union.has_link(reader.device),
         };
         log.user == reader.user
             && (is_revoked || log.get_generation() > 0)
-            && !history.list_generations(reader.user).iter().any(is_revived)
+            && !history.list_generations(reader.user).iter().any(is_reactivated)
     };
     control.topic == message.topic
         && (is_removed() || body.operation.list_logs().into_iter().any(is_revoked_by))

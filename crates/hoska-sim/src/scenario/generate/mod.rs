@@ -2,7 +2,7 @@
 
 mod administration;
 mod faults;
-mod mishaps;
+mod membership_faults;
 mod operations;
 mod overload;
 
@@ -63,7 +63,7 @@ const ADMINISTRATION_DRAWERS: [(Drawer, u32); 5] = [
 ];
 
 /// Like [`DRAWERS`], for membership changes that race with honest work.
-const MISHAP_DRAWERS: [(Drawer, u32); 4] = [
+const MEMBERSHIP_FAULT_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_stale_exclusion, 8),
     (Generator::draw_device_replacement, 3),
     (Generator::draw_drafts_and_grant, 3),
@@ -76,8 +76,8 @@ pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 /// Seeds from this one on enable every kind of overload instead.
 pub const FIRST_OVERLOAD_SEED: u64 = 2_000_000_000;
 
-/// Seeds from this one on enable every kind of membership mishap instead.
-pub const FIRST_MISHAP_SEED: u64 = 3_000_000_000;
+/// Seeds from this one on enable every kind of membership membership fault instead.
+pub const FIRST_MEMBERSHIP_FAULT_SEED: u64 = 3_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -108,7 +108,7 @@ impl Generator {
             &DRAWERS[..],
             &RELAY_DRAWERS,
             &OVERLOAD_DRAWERS,
-            &MISHAP_DRAWERS.map(|(draw, weight)| (draw, weight / 3)),
+            &MEMBERSHIP_FAULT_DRAWERS.map(|(draw, weight)| (draw, weight / 3)),
             &ADMINISTRATION_DRAWERS,
         ]
         .concat();
@@ -116,8 +116,8 @@ impl Generator {
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
-        if seed >= FIRST_MISHAP_SEED {
-            drawers.extend(MISHAP_DRAWERS);
+        if seed >= FIRST_MEMBERSHIP_FAULT_SEED {
+            drawers.extend(MEMBERSHIP_FAULT_DRAWERS);
             drawers.extend(ADMINISTRATION_DRAWERS);
         } else if seed >= FIRST_OVERLOAD_SEED {
             drawers.extend(OVERLOAD_DRAWERS.map(|(draw, _)| (draw, 3)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_relay::Topology;
 use hoska_relay::storage::{self, MemoryStorage, Storage};
-use hoska_wire::frame::{DeviceFrame, Holder, PROTOCOL_VERSION};
+use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Replica};
 use hoska_wire::query::{Query, Range};
 use hoska_wire::{Class, Digest, Envelope, Epoch, Header, Seal, WrapHint, codec};
 
@@ -87,7 +87,7 @@ fn build_requests(events: &[Envelope]) -> Vec<DeviceFrame> {
         },
         Query::ListExpired { first: 0 },
     ];
-    let (topic, wrap_hint, holder) = (events[0].topic(), WrapHint([0; 4]), Holder::Any);
+    let (topic, wrap_hint, replica) = (events[0].topic(), WrapHint([0; 4]), Replica::Any);
     let mut frames = vec![DeviceFrame::Hello {
         protocol_version: PROTOCOL_VERSION,
         credential_signature: NETWORK.credential.signature,
@@ -99,7 +99,7 @@ fn build_requests(events: &[Envelope]) -> Vec<DeviceFrame> {
         request_id: 1,
         topic,
         wrap_hint,
-        holder,
+        replica,
         query,
     }));
     frames

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::{Bytes, BytesMut};
-use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, FrontCoded, Holder, Refusal, RelayFrame};
+use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, FrontCoded, Refusal, RelayFrame, Replica};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::signature::SigningKey;
@@ -81,13 +81,13 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
             request_id: 2,
             topic: Topic([1; 32]),
             wrap_hint: WrapHint([2; 4]),
-            holder: Holder::Except(relay),
+            replica: Replica::Except(relay),
             query: Query::Compare(vec![(range, Digest::default().to_fingerprint())]),
         },
         DeviceFrame::Compare {
             request_id: 3,
             handle: 0,
-            holder: [3; 8],
+            replica: [3; 8],
             known_version: 0,
             ranges: vec![(range, None)],
         },
@@ -96,7 +96,13 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
     let relay_frames = [
         RelayFrame::Directory(network.directory.build_announcement()),
         RelayFrame::Deliver { handle: 1, envelope: FrontCoded::compress(b"ab", &"abc".into()) },
-        RelayFrame::Answer { request_id: 1, holder: None, is_complete: true, horizon: 1, answer },
+        RelayFrame::Answer {
+            request_id: 1,
+            replica: None,
+            is_complete: true,
+            retention_watermark: 1,
+            answer,
+        },
         RelayFrame::Close(Refusal::Invalid("reason".into())),
     ];
     device_frames.iter().map(encode_frame).chain(relay_frames.iter().map(encode_frame)).collect()

@@ -7,7 +7,7 @@ use hoska::api::files::FileParameters;
 use hoska::client::Client;
 use hoska::process::DeviceProcess;
 use hoska_device::model::*;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::transfer::decode_line;
 use hoska_device::{Engine, Environment, Limits};
 use serde_json::json;

@@ -1,10 +1,11 @@
-//! A device that a reset revives seals and decides nothing from the view before its exclusion.
+//! A device that a reset reactivates seals and decides nothing from the view before its exclusion.
 
 use super::lost_phones::check_is_excluded;
 use super::*;
 
-/// The phone revokes the laptop, alice removes mallory, and `revive` then brings the laptop back.
-fn check_removal_binds(revive: impl Fn(&mut Relay, &mut Peer, &str, GroupId)) {
+/// The phone revokes the laptop, alice removes mallory, and `reactivate` then brings the laptop
+/// back.
+fn check_removal_binds(reactivate: impl Fn(&mut Relay, &mut Peer, &str, GroupId)) {
     let relay = &mut Relay::default();
     let (mut phone, recovery_key) = Peer::create_recoverable_user("bob");
     let [mut alice, mut mallory] = ["alice", "mallory"].map(Peer::create_user);
@@ -14,7 +15,7 @@ fn check_removal_binds(revive: impl Fn(&mut Relay, &mut Peer, &str, GroupId)) {
     relay.connect(&mut [&mut phone, &mut alice]);
     alice.remove(group, &mut mallory);
     relay.connect(&mut [&mut alice]);
-    revive(relay, &mut laptop, &recovery_key, group);
+    reactivate(relay, &mut laptop, &recovery_key, group);
     relay.connect(&mut [&mut laptop]);
     assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
     assert!(laptop.send_messages(group, vec![build_message("early")]).is_err());
@@ -83,7 +84,7 @@ fn revoke_laptop(
 }
 
 #[test]
-fn draft_of_a_revived_device_waits_for_its_readmission() {
+fn draft_of_a_reactivated_device_waits_for_its_readmission() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
@@ -95,7 +96,7 @@ fn draft_of_a_revived_device_waits_for_its_readmission() {
 }
 
 #[test]
-fn revived_device_of_the_only_member_does_not_wait() {
+fn reactivated_device_of_the_only_member_does_not_wait() {
     let relay = &mut Relay::default();
     let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
     let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut []);
@@ -105,7 +106,7 @@ fn revived_device_of_the_only_member_does_not_wait() {
 }
 
 #[test]
-fn key_of_a_removed_member_does_not_readmit_a_revived_device() {
+fn key_of_a_removed_member_does_not_readmit_a_reactivated_device() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut mallory) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("mallory"));
@@ -123,7 +124,7 @@ fn key_of_a_removed_member_does_not_readmit_a_revived_device() {
 }
 
 #[test]
-fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
+fn reactivated_device_returns_to_a_group_whose_other_members_were_removed() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
@@ -137,7 +138,7 @@ fn revived_device_returns_to_a_group_whose_other_members_were_removed() {
 }
 
 #[test]
-fn removal_by_a_lost_phone_binds_a_revived_device_that_its_target_admits() {
+fn removal_by_a_lost_phone_binds_a_reactivated_device_that_its_target_admits() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
@@ -207,7 +208,7 @@ fn member_rotates_after_a_reset_has_kept_the_author_of_a_distrusted_change() {
 }
 
 #[test]
-fn device_that_a_reset_excludes_opens_its_keys_to_the_revived_device() {
+fn device_that_a_reset_excludes_opens_its_keys_to_the_reactivated_device() {
     for is_member_removed in [false, true] {
         let relay = &mut Relay::default();
         let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
@@ -237,7 +238,7 @@ fn device_that_finds_its_revocation_in_a_contact_shows_that_it_is_revoked() {
 }
 
 #[test]
-fn revived_device_that_is_told_of_its_removal_authors_nothing() {
+fn reactivated_device_that_is_told_of_its_removal_authors_nothing() {
     let relay = &mut Relay::default();
     let (mut phone, recovery_key) = Peer::create_recoverable_user("bob");
     let [mut alice, mut carol] = ["alice", "carol"].map(Peer::create_user);
@@ -254,7 +255,7 @@ fn revived_device_that_is_told_of_its_removal_authors_nothing() {
 }
 
 #[test]
-fn damaged_copy_of_a_key_does_not_keep_a_revived_device_pending() {
+fn damaged_copy_of_a_key_does_not_keep_a_reactivated_device_pending() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));

@@ -46,7 +46,7 @@ enum Backlog {
     Upload(usize),
     /// What this relay receives from its devices, and for them.
     RelayInput(usize),
-    /// What this relay sends to its devices, and to the other homes.
+    /// What this relay sends to its devices, and to the other primary replicas.
     RelayOutput(usize),
 }
 
@@ -185,7 +185,7 @@ impl<'a> Backlogs<'a> {
     fn count_copies(&self, backlog: Backlog, event: &Event, time: Duration) -> usize {
         let iter_devices = |relay| {
             (0..self.relay_paths.len()).filter(move |&device| {
-                self.relay_paths[device].iter().any(|path| path.holder == relay)
+                self.relay_paths[device].iter().any(|path| path.replica == relay)
             })
         };
         let is_uploaded =
@@ -222,8 +222,8 @@ impl<'a> Backlogs<'a> {
         match record.apply_times.get(&event.id) {
             Some(&apply_time) => apply_time > time.max(simulation.seals[&event.id].time),
             None => {
-                let mut holders = relay_paths[device].iter().map(|path| path.holder);
-                holders.any(|relay| self.was_stored(relay, event, Duration::MAX)) && is_addressed()
+                let mut replicas = relay_paths[device].iter().map(|path| path.replica);
+                replicas.any(|relay| self.was_stored(relay, event, Duration::MAX)) && is_addressed()
             }
         }
     }
@@ -232,15 +232,16 @@ impl<'a> Backlogs<'a> {
     fn needs_upload(&self, device: usize, event: &Event, time: Duration) -> bool {
         let record = &self.simulation.records[device];
         let Some(&apply_time) = record.apply_times.get(&event.id) else { return false };
-        let mut holders: Vec<_> = self.relay_paths[device].iter().map(|path| path.holder).collect();
-        holders.dedup();
-        let count_holders =
-            |time| holders.iter().filter(|&&relay| self.was_stored(relay, event, time)).count();
+        let mut replicas: Vec<_> =
+            self.relay_paths[device].iter().map(|path| path.replica).collect();
+        replicas.dedup();
+        let count_replicas =
+            |time| replicas.iter().filter(|&&relay| self.was_stored(relay, event, time)).count();
         if event.device == record.author.device {
-            return count_holders(time) < SAVED_RECEIPT_COUNT.min(holders.len());
+            return count_replicas(time) < SAVED_RECEIPT_COUNT.min(replicas.len());
         }
         !matches!(event.body, Body::Notice { .. })
-            && count_holders(if apply_time <= time { time } else { Duration::MAX }) == 0
+            && count_replicas(if apply_time <= time { time } else { Duration::MAX }) == 0
     }
 
     fn was_stored(&self, relay: usize, event: &Event, time: Duration) -> bool {

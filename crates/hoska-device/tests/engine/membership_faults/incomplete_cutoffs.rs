@@ -1,6 +1,6 @@
 //! An exclusion by a device that lacks part of the history neither marks nor reorders that part.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::Class;
 
 use super::*;

@@ -254,7 +254,7 @@ impl<'a> Recipient<'a> {
         let Self { simulation, .. } = self;
         // A relay that has discarded an event keeps claiming to have it, so it is still dishonest.
         let is_discarded = |path: &Path| {
-            simulation.world.relays[path.holder].has_discarded
+            simulation.world.relays[path.replica].has_discarded
                 && matches!(path.nodes[0], Node::Device(_))
                 && event.is_some_and(|event| {
                     simulation.seals[&event.id].time <= simulation.discard_end_time

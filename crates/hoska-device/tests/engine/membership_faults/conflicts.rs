@@ -1,6 +1,6 @@
 //! Concurrent changes whose outcome a device repairs or reports.
 
-use hoska_device::sync::store::{PeerReplica, Replica};
+use hoska_device::sync::store::{PeerStore, SyncStore};
 use hoska_wire::Class;
 
 use super::*;
@@ -91,7 +91,7 @@ fn save_handover(relay: &mut Relay, group: GroupId, phone: &mut Peer, admin: &mu
 }
 
 #[test]
-fn creator_stays_if_a_courier_has_saved_its_revocation() {
+fn creator_stays_if_a_forwarder_has_saved_its_revocation() {
     let relay = &mut Relay::default();
     let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
     laptop.revoke_device(phone.get_device_id()).unwrap();
@@ -239,7 +239,7 @@ fn drop_user(relay: &mut Relay) -> (GroupId, [Peer; 4]) {
 }
 
 #[test]
-fn readmission_after_a_void_one_restores_both_absences() {
+fn readmission_after_a_void_one_restores_both_membership_gaps() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut bob, _, mut carol]) = drop_user(relay);
     relay.connect(&mut [&mut bob]);
@@ -264,7 +264,7 @@ fn promote_dropped_user(relay: &mut Relay) -> (GroupId, [Peer; 2]) {
 }
 
 #[test]
-fn readmission_after_a_stale_promotion_restores_the_absence() {
+fn readmission_after_a_stale_promotion_restores_the_membership_gap() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut carol]) = promote_dropped_user(relay);
     assert_eq!(carol.get_texts(group), NO_TEXTS);
@@ -280,7 +280,7 @@ fn readmission_after_a_stale_promotion_restores_the_absence() {
 
 #[test]
 #[should_panic(expected = "the absence is not restored")]
-fn stale_promotion_of_a_dropped_user_restores_its_absence() {
+fn stale_promotion_of_a_dropped_user_restores_its_membership_gap() {
     let (group, [_, mut carol]) = promote_dropped_user(&mut Relay::default());
     assert_eq!(carol.get_texts(group), ["missed"], "the absence is not restored");
 }

@@ -1,6 +1,6 @@
 //! A device uploads its queue, and is lost before it has synced the group.
 
-use hoska_device::sync::store::{LookupOutcome, Replica};
+use hoska_device::sync::store::{LookupOutcome, SyncStore};
 use hoska_wire::Class;
 
 use super::lost_phones::check_is_excluded;

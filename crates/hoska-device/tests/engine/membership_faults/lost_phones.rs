@@ -126,7 +126,7 @@ fn recovered_device_that_a_reset_has_discarded_is_told() {
 }
 
 #[test]
-fn reset_that_revives_a_found_phone_is_not_undone_by_the_tablet_that_had_revoked_it() {
+fn reset_that_reactivates_a_found_phone_is_not_undone_by_the_tablet_that_had_revoked_it() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));

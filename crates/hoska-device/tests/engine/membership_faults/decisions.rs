@@ -86,7 +86,7 @@ fn addition_after_a_queued_leave_is_refused() {
 }
 
 #[test]
-fn addition_restores_no_absence_after_a_leave_that_a_stale_revocation_voids() {
+fn addition_restores_no_membership_gap_after_a_leave_that_a_stale_revocation_voids() {
     let relay = &mut Relay::default();
     let [mut alice, mut phone] = ["alice", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut phone]);
@@ -104,7 +104,7 @@ fn addition_restores_no_absence_after_a_leave_that_a_stale_revocation_voids() {
 }
 
 #[test]
-fn addition_restores_no_absence_after_a_removal_that_awaits_its_ratification() {
+fn addition_restores_no_membership_gap_after_a_removal_that_awaits_its_ratification() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut mallory] = ["alice", "admin", "mallory"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut mallory]);

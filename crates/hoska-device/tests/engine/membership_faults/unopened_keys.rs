@@ -86,7 +86,7 @@ fn exported_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
 }
 
 #[test]
-fn saved_removal_binds_a_member_whose_stale_grant_a_courier_uploads() {
+fn saved_removal_binds_a_member_whose_stale_grant_a_forwarder_uploads() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol, mut mallory] =
         ["alice", "bob", "carol", "mallory"].map(Peer::create_user);

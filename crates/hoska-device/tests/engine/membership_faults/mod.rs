@@ -1,6 +1,5 @@
 //! What users expect after stale devices, restores and concurrent admins, whatever the rules are.
 
-mod absences;
 mod admins;
 mod announcements;
 mod concurrent_joiners;
@@ -11,6 +10,7 @@ mod incomplete_cutoffs;
 mod late_uploads;
 mod log_limits;
 mod lost_phones;
+mod membership_gaps;
 mod notices;
 mod open_grant_bugs;
 mod open_standing;
@@ -20,11 +20,11 @@ mod queued_grants;
 mod queued_renames;
 mod random_devices;
 mod random_histories;
+mod reactivated_devices;
 mod recoveries;
 mod relay;
 mod replaced_devices;
 mod reset_secrets;
-mod revived_devices;
 mod short_connections;
 mod stale_admissions;
 mod stale_decisions;
@@ -62,7 +62,8 @@ fn add_member(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &mut Pe
     relay.connect(&mut [admin, user]);
 }
 
-/// An addition of a dropped user that would not restore its absence is refused until it is removed.
+/// An addition of a dropped user that would not restore its membership gap is refused until it is
+/// removed.
 fn add_dropped_user(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &mut Peer) {
     assert!(admin.add_members(group, &[user.get_contact()], Role::Member).is_err());
     admin.remove(group, user);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 
 use super::start_times::StartTimes;
 use crate::scenario::Node;
@@ -24,7 +24,7 @@ pub struct Path {
     /// The source, then the relays that forward or store the event. The recipient is not listed.
     pub nodes: Vec<Node>,
     /// The relay that stores the event.
-    pub holder: usize,
+    pub replica: usize,
 }
 
 impl Topology {
@@ -57,13 +57,13 @@ impl Topology {
     pub fn list_relay_paths(&self, device: usize, relay_count: usize) -> Vec<Path> {
         let get_start_time = |node, relay| self.connections.get(&(node, relay));
         let mut paths = Vec::new();
-        for holder in 0..relay_count {
-            let direct_time = get_start_time(Node::Device(device), holder);
-            let source = Node::Relay(holder);
+        for replica in 0..relay_count {
+            let direct_time = get_start_time(Node::Device(device), replica);
+            let source = Node::Relay(replica);
             paths.extend(direct_time.map(|start_time| Path {
                 start_time,
                 nodes: vec![source],
-                holder,
+                replica,
             }));
             paths.extend((0..relay_count).filter_map(|edge| {
                 let start_time =
@@ -73,7 +73,7 @@ impl Topology {
                 is_useful.then(|| Path {
                     start_time,
                     nodes: vec![source, Node::Relay(edge)],
-                    holder,
+                    replica,
                 })
             }));
         }
@@ -90,12 +90,12 @@ impl Topology {
     ) -> Vec<Path> {
         let mut paths = Vec::new();
         for upload in uploads {
-            let Some(writable_time) = self.writable_relays.get(&upload.holder) else { continue };
-            for download in downloads.iter().filter(|path| path.holder == upload.holder) {
+            let Some(writable_time) = self.writable_relays.get(&upload.replica) else { continue };
+            for download in downloads.iter().filter(|path| path.replica == upload.replica) {
                 let mut nodes = vec![Node::Device(source)];
                 nodes.extend(upload.nodes[1..].iter().chain(&download.nodes));
                 let start_time = writable_time.max(upload.start_time).max(download.start_time);
-                paths.push(Path { start_time, nodes, holder: upload.holder });
+                paths.push(Path { start_time, nodes, replica: upload.replica });
             }
         }
         paths

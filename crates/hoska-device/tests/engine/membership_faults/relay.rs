@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_device::sync::store::{LookupOutcome, Presence, Replica, Request, TopicMode};
+use hoska_device::sync::store::{LookupOutcome, Presence, Request, SyncStore, TopicMode};
 use hoska_group::RevocationInbox;
 use hoska_wire::{Class, Envelope, EventId};
 
@@ -82,7 +82,7 @@ impl Relay {
                     envelopes.into_iter().for_each(|envelope| self.store(envelope));
                 }
             }
-            peer.finish_carrying(interest.topic).unwrap();
+            peer.finish_forwarding(interest.topic).unwrap();
         }
     }
 
@@ -105,7 +105,7 @@ impl Relay {
                         _ => interest.message_epochs.as_ref(),
                     };
                     interest.topic == envelope.topic()
-                        && interest.mode != TopicMode::Carried
+                        && interest.mode != TopicMode::Forwarded
                         && epochs.is_some_and(|epochs| epochs.contains(&epoch))
                 })
             };

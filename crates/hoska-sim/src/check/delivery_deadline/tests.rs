@@ -79,7 +79,7 @@ fn late_delivery_is_reported_with_lateness_event_recipient_and_faults() {
     assert_eq!(simulation.check_deadlines(), Ok(()));
     perform_steps(&mut simulation, [Step::Wait(3100)]);
     let violation = simulation.check_deadlines().unwrap_err();
-    assert_eq!(violation.promise, Promise::TenSeconds);
+    assert_eq!(violation.promise, Promise::DeliveryDeadline);
     let delivery = violation.late_deliveries.unwrap().worst;
     assert_eq!((delivery.recipient, delivery.start_time), (RECIPIENT, SEND_TIME));
     assert!(delivery.lateness.abs_diff(Duration::from_secs(3)) <= UPDATE_INTERVAL, "{delivery:?}");
@@ -188,7 +188,7 @@ fn lifting_a_limit_ends_the_extension() {
 
 #[test]
 fn limited_or_full_relays_exempt_nothing_while_another_path_has_capacity() {
-    let homes = start_group().rank_relays(0)[..RELAY_COUNT - 1].to_vec();
+    let primaries = start_group().rank_relays(0)[..RELAY_COUNT - 1].to_vec();
     let faults: [fn(usize) -> Step; 4] = [
         |relay| limit_link(Relay(relay)),
         |relay| Step::SetFreeSpace(Relay(relay), Some(0)),
@@ -196,8 +196,11 @@ fn limited_or_full_relays_exempt_nothing_while_another_path_has_capacity() {
         limit_quota,
     ];
     for create_fault in faults {
-        let steps =
-            homes.iter().copied().map(create_fault).chain([limit_link(Device(BYSTANDER)), FLOOD]);
+        let steps = primaries
+            .iter()
+            .copied()
+            .map(create_fault)
+            .chain([limit_link(Device(BYSTANDER)), FLOOD]);
         assert_eq!(measure_timeout(steps), DELIVERY_TIMEOUT, "{:?}", create_fault(0));
     }
 }
@@ -260,7 +263,7 @@ fn late_delivery_does_not_hide_a_later_violation() {
     tally.add_result(1, Err(Violation { late_deliveries, ..violation }));
     tally.add_result(2, simulation.check_deadlines().map(|()| unreachable!()));
     assert_eq!((tally.count_late_seeds(), tally.count_failed_seeds()), (2, 1));
-    for row in ["2 TenSeconds", "1 Refusal", "2 60 s or more", "2 with 0"] {
+    for row in ["2 DeliveryDeadline", "1 Refusal", "2 60 s or more", "2 with 0"] {
         assert!(tally.to_string().contains(row), "{tally}");
     }
 }

@@ -1,6 +1,6 @@
 //! Devices that replace others, and that lack what those had.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Class, Directory, Envelope, Network};
 

@@ -1,6 +1,6 @@
 //! Calls that follow a queued change, or that a catch-up overtakes.
 
-use hoska_device::sync::store::{LookupOutcome, Replica};
+use hoska_device::sync::store::{LookupOutcome, SyncStore};
 use hoska_device::text::parse_contacts;
 use hoska_wire::Class;
 

@@ -123,7 +123,7 @@ fn recovered_device_reaches_a_group_whose_known_members_never_connect() {
 
 #[test]
 fn ordinary_link_writes_to_no_group_inbox_and_leaves_no_subscription() {
-    use hoska_device::sync::store::Replica;
+    use hoska_device::sync::store::SyncStore;
 
     let relay = &mut Relay::default();
     let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);

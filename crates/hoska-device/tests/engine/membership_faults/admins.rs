@@ -64,7 +64,7 @@ fn concurrent_grant_with_a_newer_contact_marks_no_saved_message() {
 }
 
 #[test]
-fn readmitted_admin_marks_no_message_from_its_absence() {
+fn readmitted_admin_marks_no_message_from_its_membership_gap() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);

@@ -1,7 +1,7 @@
 //! Users and devices are told when they are no longer live, and senders who has their messages.
 
 use hoska_device::DeletionCursor;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{Contact, DeviceSecrets, Notice, RemovalReport, seal_notice};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -424,7 +424,7 @@ fn false_notices_to_a_revoked_device_do_not_keep_its_reset_from_the_group() {
 }
 
 #[test]
-fn acknowledgment_is_sent_to_a_revoked_author_that_a_reset_revives() {
+fn acknowledgment_is_sent_to_a_revoked_author_that_a_reset_reactivates() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
         (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));

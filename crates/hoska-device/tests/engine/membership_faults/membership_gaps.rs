@@ -1,6 +1,6 @@
 //! A user who is added while its removal or leave is void and undecided can still get what it missed.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{Author, Request, RequestKind};
 
 use super::*;
@@ -22,7 +22,7 @@ fn add_after_void_leave(relay: &mut Relay) -> (GroupId, Peer, Peer) {
 }
 
 #[test]
-fn readmission_after_an_addition_restores_the_absence() {
+fn readmission_after_an_addition_restores_the_membership_gap() {
     let relay = &mut Relay::default();
     let (group, mut alice, mut bob) = add_after_void_leave(relay);
     alice.readmit_users(group, &[bob.get_user_id()]).unwrap();
@@ -44,7 +44,7 @@ fn member_is_not_readmitted_across_a_valid_removal() {
 }
 
 #[test]
-fn decision_after_an_addition_restores_the_absence_only_if_it_rejects_the_removal() {
+fn decision_after_an_addition_restores_the_membership_gap_only_if_it_rejects_the_removal() {
     for is_removal_saved in [false, true] {
         let relay = &mut Relay::default();
         let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);

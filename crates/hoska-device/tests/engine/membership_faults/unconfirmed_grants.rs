@@ -1,6 +1,6 @@
 //! A listed member is invited although the author of its grant is lost.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::{Class, Envelope};
 
 use super::lost_phones::check_is_excluded;

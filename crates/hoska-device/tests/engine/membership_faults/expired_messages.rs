@@ -1,6 +1,6 @@
 //! Devices that lack what relays have deleted after their retention period.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Class, Digest, Directory, Envelope, Network};
@@ -146,7 +146,7 @@ fn check_expired_file(has_tombstones: bool) {
 }
 
 #[test]
-fn missed_count_omits_the_messages_of_an_absence() {
+fn missed_count_omits_the_messages_of_an_membership_gap() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_device::Engine;
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_group::{Contact, RevocationInbox};
 use tempfile::TempDir;
 
@@ -320,7 +320,7 @@ fn earlier_logs_in_a_lookup_of_the_own_user_cause_no_notices() {
     });
     let [count, expected_count] = [&logs[..], &logs[2..]].map(|logs| {
         let mut recovered = Peer::recover("alice", &recovery_key);
-        hoska_device::sync::store::Replica::record_revocations(&mut *recovered, logs).unwrap();
+        hoska_device::sync::store::SyncStore::record_revocations(&mut *recovered, logs).unwrap();
         recovered.get_status().unwrap().unsaved
     });
     assert_eq!(count, expected_count);

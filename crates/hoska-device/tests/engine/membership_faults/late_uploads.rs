@@ -1,7 +1,7 @@
 //! A grant that is uploaded long after its lookup still meets the links and resets made in between.
 
 use hoska_device::Admission;
-use hoska_device::sync::store::{LookupOutcome, Replica};
+use hoska_device::sync::store::{LookupOutcome, SyncStore};
 use hoska_wire::Class;
 
 use super::lost_phones::check_is_excluded;

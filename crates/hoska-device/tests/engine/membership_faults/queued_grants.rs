@@ -1,6 +1,6 @@
 //! A grant, link or removal from all groups waits for what relays know, or is repeated after it.
 
-use hoska_device::sync::store::Replica;
+use hoska_device::sync::store::SyncStore;
 use hoska_device::{Admission, Error};
 use hoska_wire::Class;
 
@@ -230,7 +230,7 @@ fn offline_promotion_follows_the_saved_removals() {
 }
 
 #[test]
-fn addition_of_a_user_whom_a_rejected_removal_has_dropped_restores_its_absence() {
+fn addition_of_a_user_whom_a_rejected_removal_has_dropped_restores_its_membership_gap() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);

@@ -1,6 +1,6 @@
 //! Devices that enter a group through a stale device, and cannot open the keys that it has missed.
 
-use hoska_device::sync::store::{LookupOutcome, Replica};
+use hoska_device::sync::store::{LookupOutcome, SyncStore};
 use hoska_wire::Class;
 
 use super::*;
