@@ -23,5 +23,5 @@ Two relays and a device in a network namespace, with the host name in `/etc/host
 | An IPv6 address that drops packets, and an IPv4 address | The same | 0.36 s |
 | An IPv6 address, and an IPv4 address that drops packets | The same | 0.15 s |
 
-Only the TCP handshake is raced, so a family that passes it and then drops large packets was not avoided until [a later fix](bug-silent-address-family.md). A relay that the directory
+Only the TCP handshake is raced, so a family that passes it and then drops large packets was not avoided until [a later fix](bugs/silent-address-family.md). A relay that the directory
 names by an IPv4 address is unreachable from an IPv6-only network without 464XLAT. Discovery on a LAN still uses IPv4.

@@ -1,6 +1,6 @@
 # What the fixes of 0.2.0 cost together
 
-Each `bug-*.md` has the cost of its own fix. This compares the release `f0017b5` with `7f7239d`, which has most of them. Release builds ran
+Each `bugs/*.md` has the cost of its own fix. This compares the release `f0017b5` with `7f7239d`, which has most of them. Release builds ran
 alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores: `hoska-bench baseline`, then
 `hoska-bench run scenarios/t5-saturated.toml`. Every run's check was clean.
 

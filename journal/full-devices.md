@@ -53,7 +53,7 @@ pages after an update.
 ## Limits
 
 - A program that writes during a commit can take what was freed for it, typically 100 to 200 KiB of the reserve.
-- A full device [repeats a refused backlog](bug-full-device-repeats-refused-downloads.md) while it has something to upload by a round of that group.
+- A full device [repeats a refused backlog](bugs/full-device-repeats-refused-downloads.md) while it has something to upload by a round of that group.
 - The free size ignores per-user quotas. A file system without `fallocate`, such as exFAT through FUSE, has no reserve
   against other programs.
 - The reserve has the space for sealing queued files (see `client-trial.md`), but not for megabytes of queued text.

@@ -70,19 +70,19 @@ These are new seeds from 10,000,000 on in each kind, run on `daeb686`, `470b0b2`
 
 Ten seeds were over 10 s late, and the worst 28.6 s. Eight had a single fault, and were at most 2.3 s late. A seed takes about 0.3 s of one core.
 
-At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke another promise: [2057000149](bug-addition-loses-against-a-concurrent-removal.md), and
-3057001787, in which a device that its own reset has revived stays `device_pending`. The cause of the second was [a damaged key](bug-damaged-key-keeps-a-revived-device-pending.md).
+At `c2f5126`, with stricter checkers, 7 of 8,000 seeds were late and two broke another promise: [2057000149](bugs/addition-loses-against-a-concurrent-removal.md), and
+3057001787, in which a device that its own reset has revived stays `device_pending`. The cause of the second was [a damaged key](bugs/damaged-key-keeps-a-revived-device-pending.md).
 
 ## At `442e8fd` and `212c7c0`
 
 A batch of 100,000 seeds at `442e8fd` was stopped after about 18,000 of the mishaps, because it slowed other tests. It showed that
-every read can fail on a full disk, and a [publish that is repeated whole](bug-oversized-publish-is-repeated-whole.md) came from an older seed.
+every read can fail on a full disk, and a [publish that is repeated whole](bugs/oversized-publish-is-repeated-whole.md) came from an older seed.
 
 At `212c7c0`, 18 of 10,000 seeds were late, and 7 broke a promise other than the ten seconds. In six, a send or a grant stays queued: 72001165, 3072000412, 3072001509, 3072001733,
-3072002349 and 3072002461. Two were shrunk, and [wait for an announced leave](bug-newer-member-misses-a-stale-exclusion.md). The seventh is [3072000071](bug-former-member-is-shown-as-dropped.md).
+3072002349 and 3072002461. Two were shrunk, and [wait for an announced leave](bugs/newer-member-misses-a-stale-exclusion.md). The seventh is [3072000071](bugs/former-member-is-shown-as-dropped.md).
 
 | Late seed | Cause in its shrunk scenario |
 |---|---|
 | 64001344, 3070000360 | A gap of the checker. A grant passes a device a contact of its own user that revokes it, and it stops receiving. The checker now adds that contact's log once the device shows `is_revoked`. |
-| 3070009127 | A relay offers long events and withholds their fragments. [Fixed](bug-withheld-fragments-delay-further-fetches.md). |
+| 3070009127 | A relay offers long events and withholds their fragments. [Fixed](bugs/withheld-fragments-delay-further-fetches.md). |
 | 3057001978 | At 30 kbit/s, an event of 16 KB is still one frame of 4 s. It is delivered and fetched at once, and receipts wait behind both copies. |

@@ -266,7 +266,7 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 | `list_announced_keys` | Any announcement of an exclusion postpones a draft's deadline | A removed member or stranger who blocks drafts. The product counts only a live signer, or an unknown one beside an announced promotion; the model ignores the signer. Such a key is no dependency under B7. | Keep an announcement only if `event.device` was in the roster of the recipient's view while the key was unapplied, or if a device of that roster has announced an unapplied promotion. Record that at receipt. |
 | The simulator's check that a grant has an effect | Passes if any change for that user has an error | An addition that is discarded for another reason, or silently beside the error of an earlier one (M18). | Require `it.error.as_ref().is_some_and(\|error\| error.contains("concurrent removal or leave"))`, and that the device has applied a removal or leave of `user` that is not in `history.get_control(grant_id).past`. |
 | `check_not_marked` | Unchanged, but `after_removal` now needs every copy to be marked | A mark on a saved event while another copy of its send is unmarked (M10). | Keep the `get_message` call, and require `!message.after_removal && !simulation.engine(device).is_event_marked(EventId(id.0))?`. |
-| `removed_member_with_an_old_store_cannot_admit_a_recovered_device` | No longer an expected failure | It checks only that the text is unreadable, and discards the result of the send. The README still lists the admission, without a †, and `bug-revived-device-acts-on-its-old-view.md` says that the test fails. | Add a test with the same set-up and `assert_eq!(get_membership(&mut recovered, group), Membership::DevicePending)`. If it fails, mark it `should_panic`; otherwise narrow the README's row. Correct the journal. |
+| `removed_member_with_an_old_store_cannot_admit_a_recovered_device` | No longer an expected failure | It checks only that the text is unreadable, and discards the result of the send. The README still lists the admission, without a †, and `bugs/revived-device-acts-on-its-old-view.md` says that the test fails. | Add a test with the same set-up and `assert_eq!(get_membership(&mut recovered, group), Membership::DevicePending)`. If it fails, mark it `should_panic`; otherwise narrow the README's row. Correct the journal. |
 | README: the row on hung relays is removed, and a leak's threshold rises from 4 s to 5 s | The wait behind hung relays is capped at 8.5 s | By its journal entry, the fix lets a LAN peer stand in above a round trip of about 3.4 s if hung relays restart just before the draft. That can seal for a removed member. The README says 5 s, and no test shows the case. | Copy `attempt_that_follows_a_draft_is_kept_until_peers_stand_in`, with `handshake_cost = 1000 * PROMISE` as the outage. Before the draft, restore that cost, call `reset_connection` for each relay and set `round_trip` to 2 s. If it fails, remove the cap (a leak is worse than the delay), or mark it `should_panic` and list 3.4 s. |
 | `history/unsaved_imports_stays_set_after_full_relays`, `sync/download_delays_urgent_messages_after_a_fall_to_2g` | Left `racy` and the README, and are in no list, so CI does not run them | A return of the shared backoff, because `eda3d90` adds no test. The new Rust test of downloads has no fall of the link's rate. | Add both to `regressions` in `repro/expectations.toml`. |
 | README: K13 gains removals and demotions | No expected failure is added, and the row has no † | CI does not show that a removed member reads an exclusion that is sealed without a round. | Add `#[should_panic(expected = "the removed member has read the change")]` on `check_change_is_hidden(\|bob, group, member\| drop(bob.remove_member(group, member, None).unwrap()))`, or add a †. |

@@ -1,5 +1,5 @@
 //! Exclusions that a concurrently admitted device cannot open, and grants that no lookup has checked.
-//! See `journal/bug-newer-member-misses-a-stale-exclusion.md`.
+//! See `journal/bugs/newer-member-misses-a-stale-exclusion.md`.
 
 use std::collections::BTreeSet;
 

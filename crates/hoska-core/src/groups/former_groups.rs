@@ -1,5 +1,5 @@
 //! A former member compares one control epoch beyond its heads, which may have a key for it. It stores
-//! none of the other keys there. See `journal/bug-removed-member-misses-earlier-messages.md`.
+//! none of the other keys there. See `journal/bugs/removed-member-misses-earlier-messages.md`.
 
 use std::collections::BTreeSet;
 

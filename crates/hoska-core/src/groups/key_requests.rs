@@ -1,5 +1,5 @@
 //! Requests by notice for announced keys. A broadcast reaches only connected members, and every holder
-//! of such a key may have left. See `journal/bug-newer-member-misses-a-stale-exclusion.md`.
+//! of such a key may have left. See `journal/bugs/newer-member-misses-a-stale-exclusion.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

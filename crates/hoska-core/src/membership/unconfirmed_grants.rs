@@ -1,4 +1,4 @@
-//! Invites the users of a grant whose author may be lost. See `journal/bug-joiner-is-never-invited.md`.
+//! Invites the users of a grant whose author may be lost. See `journal/bugs/joiner-is-never-invited.md`.
 //!
 //! A device whose invitations are saved confirms that in the group's inbox. Without a confirmation,
 //! the members take turns to look up the users and send the invitations and inbox entries themselves.

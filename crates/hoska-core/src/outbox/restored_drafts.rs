@@ -1,5 +1,5 @@
 //! The drafts in a restored or copied store, which the original may have sent or cancelled since.
-//! See `journal/bug-restore-sends-a-cancelled-draft.md`.
+//! See `journal/bugs/restore-sends-a-cancelled-draft.md`.
 //!
 //! None of them is ever sealed, and later sends never wait for them. Each is completed by its
 //! message if that arrives. The others fail once their group is synced,

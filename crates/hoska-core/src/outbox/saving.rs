@@ -1,4 +1,4 @@
-//! Decides when an operation is saved. See `journal/bug-file-is-saved-on-no-two-relays.md`.
+//! Decides when an operation is saved. See `journal/bugs/file-is-saved-on-no-two-relays.md`.
 //!
 //! The same two relays of the current directory must have signed for its message and for every
 //! chunk. The device's control events and invitations of the group must be saved too, because a

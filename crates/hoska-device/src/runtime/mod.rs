@@ -38,7 +38,7 @@ pub struct DeviceOptions {
     pub offline: bool,
     /// Checks an idle edge once a minute, which cuts an idle device's traffic from 208 to 164 KB per
     /// hour. It is off by default, because a silent edge beside a dishonest standby then delays
-    /// messages by up to a minute. Turn it on in the background. See `journal/bug-late-deliveries-of-the-sync-client.md`.
+    /// messages by up to a minute. Turn it on in the background. See `journal/bugs/late-deliveries-of-the-sync-client.md`.
     pub low_power: bool,
     /// Opens the streams over which TLS runs.
     pub connector: Arc<dyn Connector>,

@@ -1,5 +1,5 @@
 //! Publishes a group's events after its invitations, so that losing the admin in between leaves no
-//! member who is listed and never learns of the group. See `journal/bug-joiner-is-never-invited.md`.
+//! member who is listed and never learns of the group. See `journal/bugs/joiner-is-never-invited.md`.
 
 use super::Publisher;
 use super::batch::{Batch, BatchKey, BatchState};

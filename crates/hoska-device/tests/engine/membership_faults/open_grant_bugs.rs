@@ -14,7 +14,7 @@ fn assert_is_unreadable(relay: &Relay, group: GroupId, excluded: &mut Peer) {
     assert!(!has_text(excluded, group, "secret"), "the excluded device reads the message");
 }
 
-/// K10; see `journal/bug-revocation-misses-a-group-of-an-old-contact.md`.
+/// K10; see `journal/bugs/revocation-misses-a-group-of-an-old-contact.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn revocation_reaches_a_group_that_has_added_a_contact_without_a_sibling_key() {
@@ -36,7 +36,7 @@ fn revocation_reaches_a_group_that_has_added_a_contact_without_a_sibling_key() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// K28; see `journal/bug-stale-revocation-cuts-off-a-new-device.md`.
+/// K28; see `journal/bugs/stale-revocation-cuts-off-a-new-device.md`.
 #[test]
 #[should_panic = "the new phone is cut off"]
 fn stale_revocation_spares_the_device_that_the_owner_has_linked() {
@@ -53,7 +53,7 @@ fn stale_revocation_spares_the_device_that_the_owner_has_linked() {
     );
 }
 
-/// N118; see `journal/bug-used-link-request.md`.
+/// N118; see `journal/bugs/used-link-request.md`.
 #[test]
 #[should_panic = "the second link succeeds"]
 fn link_request_that_a_stranger_has_used_is_refused() {
@@ -78,7 +78,7 @@ fn export_outdated_addition(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
     (group, [alice, bob, phone])
 }
 
-/// K6; see `journal/bug-grant-sealed-before-its-checks.md`.
+/// K6; see `journal/bugs/grant-sealed-before-its-checks.md`.
 #[test]
 #[should_panic = "the excluded device reads the members"]
 fn exported_addition_shows_a_revoked_device_no_membership_event() {
@@ -88,7 +88,7 @@ fn exported_addition_shows_a_revoked_device_no_membership_event() {
     assert!(phone.get_group(group).is_err(), "the excluded device reads the members");
 }
 
-/// K5; see `journal/bug-grant-sealed-before-its-checks.md`.
+/// K5; see `journal/bugs/grant-sealed-before-its-checks.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn exported_addition_shows_a_revoked_device_no_exported_message() {
@@ -99,7 +99,7 @@ fn exported_addition_shows_a_revoked_device_no_exported_message() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// K13; see `journal/bug-rename-reaches-a-removed-member.md`.
+/// K13; see `journal/bugs/rename-reaches-a-removed-member.md`.
 #[test]
 #[should_panic = "the removed member reads the name"]
 fn exported_rename_is_hidden_from_a_member_whose_removal_is_saved() {
@@ -142,7 +142,7 @@ fn recovered_device_seals_nothing_for_the_removed_member_that_has_admitted_it() 
     assert_is_unreadable(relay, group, &mut mallory);
 }
 
-/// See `journal/bug-revived-device-acts-on-its-old-view.md`.
+/// See `journal/bugs/revived-device-acts-on-its-old-view.md`.
 #[test]
 #[should_panic = "the device is admitted"]
 fn removed_member_with_an_old_store_cannot_admit_a_recovered_device() {
@@ -158,7 +158,7 @@ fn set_clock(mut peer: Peer, unix_seconds: u64) -> Peer {
     Peer::open_with_environment(peer.close(), environment)
 }
 
-/// K9; see `journal/bug-recovery-with-a-slow-clock.md`.
+/// K9; see `journal/bugs/recovery-with-a-slow-clock.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn offline_reset_with_a_slow_clock_excludes_the_device_of_an_earlier_reset() {
@@ -176,7 +176,7 @@ fn offline_reset_with_a_slow_clock_excludes_the_device_of_an_earlier_reset() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// N62; see `journal/bug-recovery-with-a-slow-clock.md`.
+/// N62; see `journal/bugs/recovery-with-a-slow-clock.md`.
 #[test]
 #[should_panic = "the recovered device is revoked"]
 fn offline_recovery_with_a_slow_clock_follows_an_earlier_reset() {

@@ -37,7 +37,7 @@ enum Violation {
     RotationForced,
     LateMessageUnmarked,
     /// This and the previous one occur in 2 of 40,000 histories. See
-    /// `journal/bug-void-ratification-unmarks-an-accomplice.md`.
+    /// `journal/bugs/void-ratification-unmarks-an-accomplice.md`.
     CutoffMissing,
     ViewsDiffer,
     RatificationForced,
