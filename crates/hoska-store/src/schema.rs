@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 6] = [
+const MIGRATIONS: [&[&str]; 7] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -33,6 +33,13 @@ const MIGRATIONS: [&[&str]; 6] = [
         include_str!("schema/v5/storage.sql"),
     ],
     &[include_str!("schema/v6/standing.sql")],
+    &[
+        include_str!("schema/v7/compositions.sql"),
+        include_str!("schema/v7/invitations.sql"),
+        include_str!("schema/v7/keys.sql"),
+        include_str!("schema/v7/receipts.sql"),
+        include_str!("schema/v7/sealing.sql"),
+    ],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

@@ -1,0 +1,1 @@
+-- Tables of invitations in key events.

@@ -1,0 +1,1 @@
+-- Tables of author proofs.
