@@ -4,6 +4,7 @@
 
 pub mod address;
 pub mod codec;
+pub mod coverage;
 pub mod digest;
 pub mod directory;
 pub mod directory_transfer;
