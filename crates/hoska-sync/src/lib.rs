@@ -26,6 +26,7 @@ mod reconciler;
 mod session;
 pub mod store;
 mod streams;
+mod subscription_limit;
 mod subscriptions;
 mod waits;
 mod work_table;

@@ -264,6 +264,9 @@ pub enum RelayFrame {
     Clock(u32),
     /// The response to [`DeviceFrame::Echo`].
     Echo(u32),
+    /// The most subscriptions of this connection, which is closed if it has more. It follows
+    /// [`Self::Welcome`].
+    SubscriptionLimit(u32),
 }
 
 /// Replicas that store the same events of a topic.

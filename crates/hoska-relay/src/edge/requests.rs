@@ -76,6 +76,8 @@ impl Shard {
                 self.authorize(connection, protocol_version, &credential_signature)?;
                 self.send_response(connection, &RelayFrame::Welcome, now);
                 self.send_response(connection, &RelayFrame::Clock(now.as_millis() as u32), now);
+                let limit = self.context.limits.max_subscriptions.try_into().unwrap_or(u32::MAX);
+                self.send_response(connection, &RelayFrame::SubscriptionLimit(limit), now);
                 if directory_version < self.topology.directory().version {
                     let frame = RelayFrame::Directory(self.topology.signed().build_announcement());
                     self.send_response(connection, &frame, now);

@@ -197,6 +197,7 @@ impl Device {
             RelayFrame::Welcome
             | RelayFrame::DirectoryRequest(_)
             | RelayFrame::Clock(_)
+            | RelayFrame::SubscriptionLimit(_)
             | RelayFrame::Echo(_) => {}
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
             RelayFrame::Directory(page) => {

@@ -34,6 +34,9 @@ impl Client {
         let Some(frame) = self.lookups.filter_frame(connection, frame, now) else { return };
         match (frame, self.sessions.get_mut(&connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
+            (RelayFrame::SubscriptionLimit(limit), _) => {
+                self.handle_subscription_limit(connection, limit as usize, now)
+            }
             (RelayFrame::Echo(number), _) => self.links.handle_echo(connection, number, now),
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)

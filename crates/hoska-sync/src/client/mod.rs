@@ -35,6 +35,7 @@ use crate::reconciler::{Reconciler, SYNCED_CLASSES};
 use crate::session::Session;
 use crate::store::SyncStore;
 use crate::streams::Streams;
+use crate::subscription_limit::SubscriptionLimit;
 use crate::subscriptions::Subscriptions;
 use crate::waits::Waits;
 use crate::{ConnectionId, Connectivity, STORE_RETRY_DELAY, Time, Transport};
@@ -54,6 +55,7 @@ const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
 pub struct Client {
     links: Links,
     subscriptions: Subscriptions,
+    subscription_limit: SubscriptionLimit,
     sessions: BTreeMap<ConnectionId, Session>,
     /// The edge for which the sessions were last updated.
     edge: Option<ConnectionId>,
@@ -101,6 +103,7 @@ impl Client {
         Self {
             links,
             subscriptions: Subscriptions::default(),
+            subscription_limit: SubscriptionLimit::default(),
             sessions: BTreeMap::new(),
             edge: None,
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
@@ -218,6 +221,7 @@ impl Client {
             self.request_time,
             self.refused_downloads.get_deadline(),
             self.lookups.get_deadline(),
+            self.subscription_limit.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),
         ];
         let store_deadline = self.store_retry_time.or(store_deadlines.into_iter().flatten().min());

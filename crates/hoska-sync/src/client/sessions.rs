@@ -42,6 +42,24 @@ impl Client {
         }
     }
 
+    pub(super) fn handle_subscription_limit(
+        &mut self,
+        connection: ConnectionId,
+        limit: usize,
+        now: Time,
+    ) {
+        let Some(link) = self.links.get(connection) else { return };
+        self.has_new_interests |=
+            self.subscription_limit.record_limit(link.relay, limit, self.links.directory());
+        // The relay's own `Close` would exclude it for seconds.
+        if self.sessions.contains_key(&connection)
+            && self.subscriptions.iter_subscribed().count() > limit
+        {
+            let reason = format!("the device has more topics than max_subscriptions ({limit})");
+            self.links.fail_link(connection, &reason, now);
+        }
+    }
+
     pub(super) fn follow_changes(
         &mut self,
         store: &mut impl SyncStore,
@@ -49,10 +67,17 @@ impl Client {
     ) -> Result<(), Error> {
         self.follow_roles(store, now);
         self.collect_changes(store);
+        for topic in self.subscription_limit.take_due_topics(now) {
+            self.reconciler.invalidate(topic, &SYNCED_CLASSES, None);
+        }
+        self.has_new_interests |=
+            self.subscription_limit.has_new_drafts(store.get_groups_with_drafts());
         if !self.has_new_interests || self.links.is_offline {
             return Ok(());
         }
-        let changes = self.subscriptions.replace_interests(store.list_topics()?);
+        let mut interests = store.list_topics()?;
+        self.subscription_limit.apply_limit(&mut interests, store, &self.subscriptions, now);
+        let changes = self.subscriptions.replace_interests(interests);
         self.has_new_interests = false;
         self.history.invalidate_outages();
         for (old, new) in &changes {

@@ -15,4 +15,5 @@ mod publishing;
 mod reconnect;
 mod sealing;
 mod store;
+mod subscription_limit;
 mod world;

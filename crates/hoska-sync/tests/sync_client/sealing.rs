@@ -24,7 +24,7 @@ fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
 }
 
 /// Adds a draft, and returns the time until it is sealed.
-fn seal_draft(world: &mut World, device: usize, topic: Topic, timeout: Duration) -> Duration {
+pub fn seal_draft(world: &mut World, device: usize, topic: Topic, timeout: Duration) -> Duration {
     world.get_store(device).groups_with_drafts.insert(topic);
     let elapsed = world.run_until(timeout, |world| can_seal(world, device, topic));
     world.get_store(device).groups_with_drafts.remove(&topic);
@@ -32,7 +32,7 @@ fn seal_draft(world: &mut World, device: usize, topic: Topic, timeout: Duration)
 }
 
 /// Adds a device that follows its inbox, has `history`, and is in `group_count` other groups.
-fn add_author(
+pub fn add_author(
     world: &mut World,
     profile: LinkProfile,
     history: &History,

@@ -127,6 +127,7 @@ pub struct World {
     pub overloaded_replica: Option<usize>,
     /// What new devices start with.
     network: Network,
+    limits: Limits,
     operator_key: SigningKey,
     directory: Directory,
     /// The relay's end of each device connection.
@@ -137,6 +138,10 @@ pub struct World {
 
 impl World {
     pub fn new(relay_count: u8) -> Self {
+        Self::with_limits(relay_count, Limits::default())
+    }
+
+    pub fn with_limits(relay_count: u8, limits: Limits) -> Self {
         let operator_key = SigningKey::from_seed(&[200; 32]);
         let keys: Vec<_> =
             (0..relay_count).map(|index| SigningKey::from_seed(&[index; 32])).collect();
@@ -163,6 +168,7 @@ impl World {
             relay_delay: RELAY_DELAY,
             overloaded_replica: None,
             network,
+            limits,
             operator_key,
             directory,
             routes: BTreeMap::new(),
@@ -357,7 +363,7 @@ impl World {
     fn start_relay(&self, key: SigningKey, storage: Arc<MemoryStorage>) -> TestRelay {
         let signed = self.directory.clone().sign(&self.operator_key);
         let topology = Arc::new(Topology::new(self.network.operator_key, signed).unwrap());
-        let limits = Limits::default();
+        let limits = self.limits.clone();
         let options = RelayOptions { key: key.clone(), topology, limits };
         TestRelay {
             is_silent: false,
