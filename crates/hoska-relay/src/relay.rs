@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hoska_wire::frame::StoreId;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{RelayId, SignedDirectory};
 
@@ -78,7 +79,9 @@ impl Relay {
         now: Time,
     ) -> Result<Self, StorageError> {
         let RelayOptions { key, topology, limits } = options;
-        let (context, store) = (Context::new(key, limits, 1), Store::new(storage));
+        // The time distinguishes this relay's stores, and keeps the results reproducible.
+        let store = Store::new(storage, StoreId((now.as_nanos() as u64).to_be_bytes()));
+        let context = Context::new(key, limits, 1);
         Ok(Self {
             replica: Replica::open(context.clone(), topology.clone(), store.clone(), now)?,
             shard: Shard::new(context.clone(), 0, topology.clone(), now),

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::Coverage;
 use crate::digest::Fingerprint;
 use crate::directory::RelayId;
 use crate::directory_transfer::DirectoryPage;
@@ -14,12 +15,12 @@ pub use crate::front_coding::{
 use crate::id::{EventId, ShortId, Topic, WrapHint};
 use crate::placement::Partition;
 use crate::query::{Answer, Query, Range};
-pub use crate::receipt::Receipt;
+pub use crate::receipt::{Receipt, StoreId};
 use crate::signature::Signature;
 
 /// The version of these frames. `Hello` and `Close` keep their encodings in every version, so that
 /// a mismatch is reported.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
 
@@ -192,9 +193,8 @@ pub enum RelayFrame {
         request_id: RequestId,
         /// The relay that answered, or `None` if the query has named it.
         replica: Option<RelayId>,
-        /// False if the replica is a fallback replica or is catching up, so that it may lack saved
-        /// events.
-        is_complete: bool,
+        /// The events that the answer is known to include.
+        coverage: Coverage,
         /// Messages and chunks of lower epochs have expired, so the replica does not need them
         /// again.
         retention_watermark: Epoch,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hoska_wire::frame::StoreId;
 use hoska_wire::{Envelope, Header, Seal};
 
 use super::*;
@@ -35,7 +36,7 @@ fn store_epoch(store: &Store) -> Vec<EventId> {
 #[test]
 fn prefix_of_any_length_has_the_digest_of_its_listed_ids() {
     let root = tempfile::tempdir().unwrap();
-    let store = Store::new(Arc::new(DiskStorage::open(root.path()).unwrap()));
+    let store = Store::new(Arc::new(DiskStorage::open(root.path()).unwrap()), StoreId([1; 8]));
     let mut ids = store_epoch(&store);
     for index in [5, EVENT_COUNT - 5] {
         store.damaged.insert(TOPIC, ids[index], BUCKET);
@@ -52,7 +53,7 @@ fn prefix_of_any_length_has_the_digest_of_its_listed_ids() {
 
 #[test]
 fn comparison_scans_an_epoch_for_only_one_of_its_ranges() {
-    let store = Store::new(Arc::new(crate::storage::MemoryStorage::default()));
+    let store = Store::new(Arc::new(crate::storage::MemoryStorage::default()), StoreId([1; 8]));
     let prefix: Digest = store_epoch(&store).into_iter().take(EVENT_COUNT / 2).sum();
     let range = (Range { class: BUCKET.class, first: 0, last: 1 }, prefix.to_fingerprint());
     let differences = Reader::new(&store, TOPIC).compare_ranges(&[range; 2]).unwrap();

@@ -305,7 +305,7 @@ impl Replica {
     }
 
     fn sign_receipt(&mut self, publish: &Publish) -> Result<()> {
-        let receipt = Receipt::sign(&self.context.key, &publish.ids);
+        let receipt = Receipt::sign(&self.context.key, self.writer.store().id, None, &publish.ids);
         let request @ PeerRequest { topic, .. } = publish.request;
         if publish.has_fallback_replica {
             let primaries = self.report_fallback(topic, true)?;

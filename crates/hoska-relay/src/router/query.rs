@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::frame::{Refusal, RelayFrame, Replica};
 use hoska_wire::query::Query;
 
@@ -163,7 +164,10 @@ impl Router {
         let frame = match result {
             Ok((peer, ReplicaAnswer { is_complete, retention_watermark, answer })) => {
                 let replica = Some(peer.id).filter(|id| request.replica != Replica::Exactly(*id));
-                RelayFrame::Answer { request_id, replica, is_complete, retention_watermark, answer }
+                let completeness =
+                    if is_complete { Completeness::Complete } else { Completeness::Partial };
+                let coverage = Coverage { completeness, ..Coverage::default() };
+                RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer }
             }
             Err(refusal) => RelayFrame::Refused { request_id, refusal },
         };

@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hoska_wire::RelayId;
+use hoska_wire::frame::StoreId;
 use rustix::process::{Resource, Rlimit};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -109,7 +110,7 @@ pub async fn serve(
     let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
     let recovery = tokio::task::spawn_blocking(move || {
         let (context, topology, data_dir) = arguments;
-        let store = Store::new(Arc::new(DiskStorage::open(&data_dir)?));
+        let store = Store::new(Arc::new(DiskStorage::open(&data_dir)?), StoreId(rand::random()));
         Ok::<_, StorageError>((store.clone(), Replica::open(context, topology, store, Time::ZERO)?))
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;

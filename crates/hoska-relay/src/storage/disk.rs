@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use hoska_wire::frame::StoreId;
 use parking_lot::RwLock;
 
 use super::segments::SegmentedLog;
@@ -22,6 +23,7 @@ use crate::files;
 
 const FORMAT_VERSION: u32 = 1;
 const VERSION_FILE: &str = "format-version";
+const STORE_ID_FILE: &str = "store-id";
 const INDEX_DIRECTORY: &str = "index";
 /// Exists from an index failure until the next start.
 const REBUILD_FILE: &str = "rebuild-index";
@@ -163,6 +165,19 @@ fn open_index(path: &Path) -> fjall::Result<(Database, Keyspace)> {
 }
 
 impl Storage for DiskStorage {
+    /// A new ID makes devices repeat unfinished uploads at worst, so no failure stops the relay.
+    fn load_store_id(&self, new_id: StoreId) -> StoreId {
+        let path = self.root.join(STORE_ID_FILE);
+        let stored_id = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
+        // The file may have outlasted a deleted log.
+        stored_id.filter(|_| self.get_log_length() > 0).unwrap_or_else(|| {
+            if let Err(error) = files::write_atomically(&path, format!("{new_id}\n").as_bytes()) {
+                tracing::warn!(%error, "cannot save the store ID; the next start draws another");
+            }
+            new_id
+        })
+    }
+
     fn get_log_start(&self) -> u64 {
         self.log.get_start()
     }

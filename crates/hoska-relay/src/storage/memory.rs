@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Bound::Included;
 
 use bytes::Bytes;
+use hoska_wire::frame::StoreId;
 use parking_lot::RwLock;
 
 use super::{Result, Storage, StorageError, Visitor};
@@ -17,6 +18,7 @@ pub struct MemoryStorage(RwLock<State>);
 
 #[derive(Clone, Debug, Default)]
 struct State {
+    store_id: Option<StoreId>,
     log: Vec<u8>,
     /// The earlier bytes of `log` are zero.
     log_start: usize,
@@ -85,6 +87,10 @@ impl Clone for MemoryStorage {
 }
 
 impl Storage for MemoryStorage {
+    fn load_store_id(&self, new_id: StoreId) -> StoreId {
+        *self.0.write().store_id.get_or_insert(new_id)
+    }
+
     fn get_log_start(&self) -> u64 {
         self.0.read().log_start as u64
     }

@@ -12,6 +12,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use hoska_wire::frame::StoreId;
 
 pub use disk::DiskStorage;
 pub use memory::MemoryStorage;
@@ -61,6 +62,9 @@ pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 /// A log and an index. One thread writes while others read.
 pub trait Storage: Send + Sync {
+    /// Returns the ID that receipts name. A store without one takes `new_id`.
+    fn load_store_id(&self, new_id: StoreId) -> StoreId;
+
     /// Returns the offset of the first byte of the log that has not been discarded.
     fn get_log_start(&self) -> u64;
 

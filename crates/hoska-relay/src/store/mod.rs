@@ -19,6 +19,7 @@ mod writer;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use hoska_wire::frame::StoreId;
 use hoska_wire::placement::Partition;
 use hoska_wire::{Class, Digest, Epoch, EventId, KeyPrefix, ShortId, Topic};
 
@@ -41,12 +42,14 @@ const MALFORMED_ROW: &str = "a row is malformed";
 #[derive(Clone)]
 pub(crate) struct Store {
     storage: Arc<dyn Storage>,
+    pub id: StoreId,
     pub damaged: DamagedEvents,
 }
 
 impl Store {
-    pub fn new(storage: Arc<dyn Storage>) -> Self {
-        Self { storage, damaged: DamagedEvents::default() }
+    /// A `storage` without an ID gets `new_id`.
+    pub fn new(storage: Arc<dyn Storage>, new_id: StoreId) -> Self {
+        Self { id: storage.load_store_id(new_id), storage, damaged: DamagedEvents::default() }
     }
 
     /// Returns the digest of one bucket, or of the whole topic.

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use hoska_wire::expiry::Tombstone;
+use hoska_wire::frame::StoreId;
 use hoska_wire::{Class, Envelope, Header, Seal};
 
 use super::*;
@@ -26,7 +27,8 @@ fn create_event(index: u32) -> Envelope {
 }
 
 fn open_writer(root: &Path) -> StoreWriter {
-    StoreWriter::open(Store::new(Arc::new(DiskStorage::open(root).unwrap()))).unwrap()
+    StoreWriter::open(Store::new(Arc::new(DiskStorage::open(root).unwrap()), StoreId([1; 8])))
+        .unwrap()
 }
 
 /// Writes enough events that the index has both flushed and buffered rows.
@@ -88,7 +90,7 @@ fn missing_or_damaged_index_is_rebuilt_around_a_corrupt_record() {
 #[test]
 fn rebuild_loses_only_the_records_that_overlap_an_unreadable_block() {
     let storage = Arc::new(MemoryStorage::default());
-    let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+    let mut writer = StoreWriter::open(Store::new(storage.clone(), StoreId([1; 8]))).unwrap();
     (0..3000).for_each(|index| _ = writer.stage_event(&create_event(index)).unwrap());
     writer.commit().unwrap();
     let record_length = writer.log_length() as u32 / 3000;
@@ -96,7 +98,7 @@ fn rebuild_loses_only_the_records_that_overlap_an_unreadable_block() {
     // Earlier blocks end within the leading zeros of a record, which then survives.
     storage.fail_reads_at(17_000);
 
-    let writer = StoreWriter::open(Store::new(storage)).unwrap();
+    let writer = StoreWriter::open(Store::new(storage, StoreId([1; 8]))).unwrap();
     let lost_indexes = 16_384 / record_length..=20_479 / record_length;
     let is_stored = |index| writer.find_entry(&TOPIC, create_event(index).id()).unwrap().is_some();
     let missing_indexes: Vec<u32> = (0..3000).filter(|index| !is_stored(*index)).collect();
@@ -173,7 +175,7 @@ fn store_of_format_version_1_opens() {
 #[test]
 fn step_of_compaction_is_postponed_if_the_end_of_its_last_record_is_unreadable() {
     let storage = Arc::new(MemoryStorage::default());
-    let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+    let mut writer = StoreWriter::open(Store::new(storage.clone(), StoreId([1; 8]))).unwrap();
     let event = Envelope::assemble(create_event(0).header(), &vec![1; 600 << 10]).unwrap();
     writer.stage_event(&event).unwrap();
     writer.commit().unwrap();
@@ -193,7 +195,7 @@ fn scrub_passes_a_growing_topic_and_continues_after_each_restart() {
     let storage = Arc::new(MemoryStorage::default());
     let mut indexes = 0..;
     let mut run_step = |time| {
-        let mut writer = StoreWriter::open(Store::new(storage.clone())).unwrap();
+        let mut writer = StoreWriter::open(Store::new(storage.clone(), StoreId([1; 8]))).unwrap();
         writer.set_time(time);
         for index in indexes.by_ref().take(1000) {
             writer.stage_event(&create_event(index)).unwrap();
@@ -230,7 +232,8 @@ fn position_of_the_scrub_survives_a_clean_stop() {
 
 #[test]
 fn tombstones_name_the_deletions_of_an_earlier_release_in_their_epoch() {
-    let mut writer = StoreWriter::open(Store::new(Arc::new(MemoryStorage::default()))).unwrap();
+    let mut writer =
+        StoreWriter::open(Store::new(Arc::new(MemoryStorage::default()), StoreId([1; 8]))).unwrap();
     writer.put_row(schema::encode_expired_key(&TOPIC, 1), &5_u32);
     for epoch in [1, 2, 2] {
         writer.stage_event(&create_event(epoch - 1)).unwrap();
@@ -240,4 +243,17 @@ fn tombstones_name_the_deletions_of_an_earlier_release_in_their_epoch() {
     let has_marker =
         |epoch| writer.has_tombstone(&TOPIC, Tombstone::for_unlisted_events(epoch)).unwrap();
     assert_eq!([1, 2].map(has_marker), [true, false]);
+}
+
+#[test]
+fn store_keeps_its_id_for_as_long_as_its_log() {
+    let root = tempfile::tempdir().unwrap();
+    let open_storage = || DiskStorage::open(root.path()).unwrap();
+    let storage = open_storage();
+    assert_eq!(storage.load_store_id(StoreId([1; 8])), StoreId([1; 8]));
+    storage.append_log(b"record").unwrap();
+    drop(storage);
+    assert_eq!(open_storage().load_store_id(StoreId([2; 8])), StoreId([1; 8]));
+    std::fs::remove_dir_all(root.path().join("log")).unwrap();
+    assert_eq!(open_storage().load_store_id(StoreId([3; 8])), StoreId([3; 8]));
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
+use hoska_wire::coverage::Completeness;
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
@@ -239,13 +240,7 @@ impl Device {
                 assert_eq!(receipt.verify(&outcome.published_ids), Ok(()));
                 outcome.receipts.insert(receipt.relay);
             }
-            RelayFrame::Answer {
-                request_id,
-                replica,
-                is_complete,
-                retention_watermark,
-                answer,
-            } => {
+            RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer } => {
                 let replica = replica.xor(self.outcomes[request_id as usize].replica).unwrap();
                 if let Some(topic) = self.follow_requests.remove(&request_id) {
                     self.continue_following(topic, replica, &answer);
@@ -255,7 +250,7 @@ impl Device {
                 *outcome = Outcome {
                     answer: Some(answer),
                     replica: Some(replica),
-                    is_complete,
+                    is_complete: coverage.completeness == Completeness::Complete,
                     retention_watermark,
                     ..Outcome::default()
                 };
@@ -313,7 +308,7 @@ impl Device {
             RelayFrame::Answer {
                 request_id,
                 replica,
-                is_complete,
+                coverage,
                 retention_watermark,
                 mut answer,
             } => {
@@ -325,7 +320,7 @@ impl Device {
                 self.handle_frame(RelayFrame::Answer {
                     request_id,
                     replica,
-                    is_complete,
+                    coverage,
                     retention_watermark,
                     answer,
                 });

@@ -1,6 +1,7 @@
 //! Dispatches the frames of relays. Nothing here touches the store.
 
 use hoska_wire::Class;
+use hoska_wire::coverage::Completeness;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
 
@@ -73,13 +74,14 @@ impl Client {
                 self.reconciler.handle_refusal((connection, request_id), &refusal, now);
                 self.publisher.handle_refusal((connection, request_id), refusal, &self.links, now);
             }
-            (
-                RelayFrame::Answer { request_id, is_complete, retention_watermark, answer, .. },
-                _,
-            ) => {
+            (RelayFrame::Answer { request_id, coverage, retention_watermark, answer, .. }, _) => {
                 let (key, response) = (
                     (connection, request_id),
-                    Response { is_complete, retention_watermark, answer },
+                    Response {
+                        is_complete: coverage.completeness == Completeness::Complete,
+                        retention_watermark,
+                        answer,
+                    },
                 );
                 let mut page = Vec::new();
                 self.publisher.handle_query_response(key, now);

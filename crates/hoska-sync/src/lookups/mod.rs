@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hoska_group::{RevocationInbox, UserId, UserLog};
 use hoska_wire::RelayId;
+use hoska_wire::coverage::Completeness;
 use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
 use rand::rngs::StdRng;
 
@@ -93,9 +94,10 @@ impl Lookups {
         };
         let Some(user) = route.in_flight.remove(&request_id) else { return Some(frame) };
         let response = match frame {
-            RelayFrame::Answer { answer, is_complete, .. } => {
-                Response::Answer { answer, is_complete }
-            }
+            RelayFrame::Answer { answer, coverage, .. } => Response::Answer {
+                answer,
+                is_complete: coverage.completeness == Completeness::Complete,
+            },
             RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. } => {
                 let lookup = self.running.get(&user);
                 if lookup.is_some_and(|lookup| lookup.is_relay_overloaded(connection)) {

@@ -152,11 +152,12 @@ fn forged_foreign_and_repeated_receipts_do_not_save() {
         let mut receipt_count = 0;
         node.tamper = Box::new(move |mut frame| {
             if let RelayFrame::Receipt { receipt, .. } = &mut frame {
+                let sign = |key| Receipt::sign(key, receipt.store_id, None, &[root_id]);
                 receipt_count += 1;
                 *receipt = match receipt_count % 3 {
-                    0 => Receipt { relay: receipt.relay, ..Receipt::sign(&stranger, &[root_id]) },
-                    1 => Receipt::sign(&stranger, &[root_id]),
-                    _ => Receipt::sign(&first_relay, &[root_id]),
+                    0 => Receipt { relay: receipt.relay, ..sign(&stranger) },
+                    1 => sign(&stranger),
+                    _ => sign(&first_relay),
                 };
             }
             vec![frame]

@@ -99,7 +99,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
         RelayFrame::Answer {
             request_id: 1,
             replica: None,
-            is_complete: true,
+            coverage: Default::default(),
             retention_watermark: 1,
             answer,
         },
