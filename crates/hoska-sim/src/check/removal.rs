@@ -38,6 +38,12 @@ pub fn check_seal(
                 "device {device} had no right to {}",
                 event.describe()
             );
+            ensure!(
+                history.has_true_proof(event),
+                Soundness,
+                "device {device} has a false author proof in {}",
+                event.describe()
+            );
             // A key event counts with the links and revocations that it carries.
             control_events.extend(event.key.is_none().then_some(event.id));
         }

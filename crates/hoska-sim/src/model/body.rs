@@ -68,6 +68,12 @@ pub enum Amendment {
         user: Id,
         unix_seconds: u64,
     },
+    DismissKeys {
+        keys: Vec<Id>,
+    },
+    SetUnsyncedSealing {
+        is_held: bool,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -138,8 +144,11 @@ pub struct Message {
 }
 
 impl ControlBody {
+    /// A key event with an author proof has its invitees after the operation.
     pub fn parse(body: &[u8]) -> Option<Self> {
-        decode(body)
+        let (body, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
+        let is_key = matches!(body.operation, Operation::Rotate { .. });
+        (rest.is_empty() || is_key && decode::<Vec<[u8; 8]>>(rest).is_some()).then_some(body)
     }
 }
 
@@ -166,7 +175,11 @@ impl<'de> Deserialize<'de> for Amendment {
         Self::deserialize(&mut postcard::Deserializer::from_bytes(payload))
             .ok()
             .filter(|item| {
-                is_critical != matches!(item, Self::Rename { .. } | Self::CutoffTime { .. })
+                is_critical
+                    != matches!(
+                        item,
+                        Self::Rename { .. } | Self::CutoffTime { .. } | Self::DismissKeys { .. }
+                    )
             })
             .ok_or_else(|| D::Error::custom("an amendment has an invalid payload or is_critical"))
     }

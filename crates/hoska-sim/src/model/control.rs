@@ -41,6 +41,13 @@ impl Control {
             })
     }
 
+    /// Returns whether the event is a removal or leave of any user.
+    pub fn is_removal(&self) -> bool {
+        matches!(self.operation, Operation::Remove { .. } | Operation::Leave { .. })
+            || (self.operation.list_amendments().iter())
+                .any(|item| matches!(item, Amendment::Remove { .. } | Amendment::Leave { .. }))
+    }
+
     pub(super) fn demotes(&self, user: Id) -> bool {
         let mut items = self.operation.list_amendments().iter();
         items.any(|item| matches!(*item, Amendment::Demote { user: target } if target == user))

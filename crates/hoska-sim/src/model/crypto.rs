@@ -72,7 +72,7 @@ impl DeviceKey {
 
     /// Tries every wrap of a key event, whatever its hint, and returns the secret that opens it.
     pub fn unwrap_secret(&self, envelope: &Envelope) -> Option<Key> {
-        let Seal::Key { ephemeral_key } = envelope.seal else { return None };
+        let Seal::Key { ephemeral_key, .. } = envelope.seal else { return None };
         let pad = self.derive_shared_key("hoska v1 wrap", &ephemeral_key)?;
         let unwrap = |wrap: &Key| std::array::from_fn(|index| wrap[index] ^ pad[index]);
         let mut secrets = envelope.wraps.iter().map(unwrap);
@@ -83,6 +83,13 @@ impl DeviceKey {
     pub fn decrypt_notice(&self, envelope: &Envelope) -> Option<Vec<u8>> {
         let Seal::Inbox { ephemeral_key } = envelope.seal else { return None };
         decrypt(envelope, &self.derive_shared_key("hoska v1 inbox key", &ephemeral_key)?)
+    }
+
+    /// Returns the group and the control commitment in an invitation from a key event's list.
+    pub fn decrypt_invitation(&self, envelope: &Envelope) -> Option<(Id, Id)> {
+        let Seal::Inbox { ephemeral_key } = envelope.seal else { return None };
+        let key = self.derive_shared_key("hoska v1 invitation key", &ephemeral_key)?;
+        postcard::from_bytes_exact(&decrypt_with_signature(envelope, &key)?).ok()
     }
 
     fn derive_shared_key(&self, context: &str, sender: &[u8; 32]) -> Option<Key> {
@@ -124,6 +131,17 @@ pub fn reencrypt(envelope: &Envelope, key: &Key) -> Option<Vec<u8>> {
     let (cipher, nonce) = derive_cipher(&header, key)?;
     cipher.seal_in_place_append_tag(nonce, Aad::from(&header), &mut buffer).ok()?;
     Some([header, buffer].concat())
+}
+
+/// Returns the statement of the author proof of `envelope`, given the create event's `control_key`.
+pub fn decrypt_proof(envelope: &Envelope, control_key: &Key) -> Option<Vec<u8>> {
+    let digest =
+        derive_hash("hoska v1 author proof digest", &[&envelope.header, &envelope.ciphertext]);
+    let key = derive_hash("hoska v1 author proof key", &[control_key]);
+    let ((cipher, nonce), mut buffer) =
+        (derive_cipher(&digest[..24], &key)?, envelope.proof.clone()?);
+    let plaintext = cipher.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
+    Some(plaintext[..plaintext.len().checked_sub(SIGNATURE_LENGTH)?].to_vec())
 }
 
 fn decrypt_with_signature(envelope: &Envelope, key: &Key) -> Option<Vec<u8>> {

@@ -24,8 +24,10 @@ pub struct History {
     /// The private keys of all sibling inboxes, by their secrets.
     sibling_keys: BTreeMap<Key, DeviceKey>,
     events: BTreeMap<Id, Event>,
-    control_keys: BTreeMap<Id, Key>,
+    pub(super) control_keys: BTreeMap<Id, Key>,
     content_keys: BTreeMap<Id, Key>,
+    /// The key events, by their control commitments.
+    committed_keys: BTreeMap<Id, Id>,
     /// For each `Removal` notice, its sender and the group's control events that it had applied.
     pub report_sources: BTreeMap<Id, (Author, EventSet)>,
     pub(super) view_cache: RefCell<BTreeMap<EventSet, Rc<View>>>,
@@ -179,6 +181,9 @@ impl History {
 
     fn learn_keys(&mut self, device: Id, envelope: &Envelope) -> Option<()> {
         let secret = self.devices[&device].unwrap_secret(envelope)?;
+        if let Seal::Key { control_commitment, .. } = envelope.seal {
+            self.committed_keys.insert(control_commitment, envelope.id);
+        }
         let control_key = derive_control_key(&secret);
         self.control_keys.insert(envelope.id, control_key);
         self.content_keys.insert(envelope.id, derive_content_key(&secret));
@@ -195,6 +200,12 @@ impl History {
         key: Option<Id>,
         dependencies: &[Id],
     ) -> Option<Body> {
+        if envelope.is_listed_invitation() {
+            let recipient = self.devices.values().find(|device| device.inbox == envelope.topic)?;
+            let (group, commitment) = recipient.decrypt_invitation(envelope)?;
+            let notice = Notice::Invitation { group, key: *self.committed_keys.get(&commitment)? };
+            return Some(Body::Notice { recipient: recipient.id, notice });
+        }
         if let Seal::Inbox { .. } = envelope.seal {
             let inboxes = self.revocation_inboxes.values();
             let mut keys =

@@ -22,6 +22,8 @@ pub struct View {
     pub logs: BTreeMap<Id, Log>,
     pub name: String,
     pub is_closed: bool,
+    /// Whether `unsynced_sealing` is `hold`.
+    pub is_held: bool,
     /// By user and granting event.
     pub(super) grants: BTreeMap<(Id, Id), Grant>,
     pub(super) void_events: EventSet,
@@ -108,7 +110,9 @@ impl History {
     fn evaluate_properties(&self, events: &EventSet, view: &mut View) {
         let mut ids = Vec::from_iter(events.difference(&view.void_events).copied());
         ids.sort_by_key(|&id| self.get_rank(id));
-        for operation in ids.into_iter().map(|id| &self.get_control(id).operation) {
+        let mut settings = Vec::new();
+        for id in ids {
+            let operation = &self.get_control(id).operation;
             if let Operation::Create { name, .. } = operation {
                 view.name.clone_from(name);
             }
@@ -116,10 +120,14 @@ impl History {
                 match item {
                     Amendment::Rename { name } => view.name.clone_from(name),
                     Amendment::Close => view.is_closed = true,
+                    Amendment::SetUnsyncedSealing { is_held } => settings.push((id, *is_held)),
                     _ => {}
                 }
             }
         }
+        view.is_held = settings.iter().any(|&(id, is_held)| {
+            is_held && settings.iter().all(|&(other, _)| other == id || !self.precedes(id, other))
+        });
     }
 
     pub(super) fn evaluate_grants(&self, events: &EventSet) -> BTreeMap<(Id, Id), Grant> {

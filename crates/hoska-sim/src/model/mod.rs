@@ -14,6 +14,7 @@ mod history;
 mod membership;
 mod objections;
 mod permission;
+mod proof;
 mod user_log;
 
 use std::fmt;

@@ -68,8 +68,10 @@ impl History {
             | Amendment::RatifyMessages { user }
             | Amendment::Restore { user, .. }
             | Amendment::Cutoff { user, .. } => is_admin && view.logs.contains_key(&user),
-            // Another rename is valid and ignored, but no honest device authors one.
+            // Another's are valid and ignored, but no honest device authors one.
             Amendment::Rename { .. } => is_admin,
+            Amendment::DismissKeys { ref keys } => is_admin && !keys.is_empty(),
+            Amendment::SetUnsyncedSealing { .. } => is_admin,
             Amendment::Close => is_admin && !is_direct,
             Amendment::Succeed { .. } => !is_direct && self.is_successor(&view, author),
         };

@@ -64,6 +64,13 @@ pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
             if !record.is_dropped(&simulation.history, simulation.sends[index].group));
     };
     simulation.history.find_event(id).is_some_and(|event| match &event.body {
+        // Any one invitation lets a device find a group, so an author need not publish each. The
+        // group's events depend on the earliest, published or not.
+        Body::Notice { recipient, notice: Notice::Invitation { .. } } => {
+            let mut relays = 0..simulation.world.relays.len();
+            *recipient == record.author.device
+                && relays.any(|relay| simulation.deadlines.is_stored(relay, id))
+        }
         // Logs, labels and sibling secrets depend on the link notice.
         Body::Notice { recipient, notice } => {
             *recipient == record.author.device
