@@ -1,0 +1,51 @@
+# Five limits that stay in the threat model
+
+A model-labelled triage of the known issues at 74fb5d5 found five that need a malicious insider or three lost disks, and that no partition forces. This file argues,
+for each, that the fixes which we can see cost more than they gain. These are arguments; none of the fixes was built.
+
+## A thief and an admin hand over a group
+
+The creator's phone is stolen. The owner revokes it in an export that nobody has uploaded yet. Meanwhile the thief makes the creator step down, an admin accepts, and both events are saved. The creator has then left.
+
+The same events arise when the owner really handed the group over and later revoked a lost phone, so the evaluator cannot choose.
+
+| Fix | Cost |
+|---|---|
+| A revocation voids every concurrent handover by its target | Any former creator can take a group back at any time by revoking the device that handed it over. That is the leak that the blocker `reverted_exclusion` has to contain, and this rule would make it the normal outcome. |
+| Every handover needs the recovery key | Volunteers keep that key on paper, away from the field. A group could not change hands when its creator goes off shift. It also changes how stored events are judged. |
+
+The attack needs a stolen device, an admin's cooperation and an unsaved revocation. It discloses nothing that the admin could not pass on, and a successor group ends it.
+
+## Three lost disks mark saved messages
+
+All three primary replicas of a group lose their disks after messages have expired. A later removal then marks the removed member's saved messages that the remover never received, because no relay has their tombstones.
+
+The messages stay readable, and only the mark is wrong. Keeping tombstones on all six replicas doubles the retention metadata and its anti-entropy, for a case that needs three disks in three zones.
+Marking nothing whenever history may be missing would let one relay that claims a lost disk switch the marks off.
+
+## Backdated events
+
+A removed admin, a stolen device or a modified client authors events on an old causal past. It can admit an accomplice before the first ratification, drop members, or mark and unmark messages.
+
+A backdated event and one that spent a week in a dead zone are the same bytes, so telling them apart needs a party that witnesses the order.
+
+| Fix | Cost |
+|---|---|
+| Relays sign an order | Tolerating one dishonest relay needs three signatures of four for every membership change, and a safe transfer of that quorum at each replaced disk and directory change. Additions by file or LAN stop working, or stay provisional and need today's rules as well. The design estimate was 6,000 to 8,000 lines. |
+| Reject whatever is concurrent with its author's exclusion | Release 0.1.0 came close to that, and one stale revocation reduced a group from 44 members to 2 ([open-exclusions.md](open-exclusions.md)). |
+
+The damage ends at the first connected admin's ratification, it is in the feed, and dropped members are told.
+
+## False notices and floods
+
+A member, or anybody with a user's contact and a credential, can send notices that stop a device from sealing, or events that never decrypt.
+
+A device that cannot open an event has to choose between believing a claim about it and sealing for somebody who may be removed. We choose to wait, because a delay is visible and has an exit, and a leak has neither.
+Author proofs name the signer of a blocking key, and an admin can dismiss it. Proof of work against floods would cost a phone's battery far more than an attacker's server. Relays limit each credential, and the operator can revoke it.
+
+## No second upload after all primary replicas lose a message
+
+A removed admin's branch is deeper than the group's own, so the retention watermark passes the current epoch ([details](bugs/dead-branch-expires-the-current-epoch.md)). All three primary replicas then lose a message of that epoch, and members do not upload it again.
+
+The promise of "saved" holds while one signing relay survives, and here none does. Members that have the message keep it, and can export it. Uploading it again would mean repairing epochs below the watermark.
+Without a tombstone a device cannot tell a lost message there from an expired one, so every replaced disk would bring back all expired history. A watermark per branch would need relays to know which branch is live, and they cannot.
