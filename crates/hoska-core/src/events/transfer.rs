@@ -153,12 +153,25 @@ impl Engine {
     /// Stores events from a file or another device in one commit. `invalid` is always 0.
     /// A full store commits the control and urgent events, and then fails for the others.
     pub fn import(&mut self, envelopes: Vec<Envelope>) -> Result<ImportCounts, Error> {
-        self.commit_by_priority(envelopes, Self::commit_import)
+        self.import_with_foreign_topics(envelopes, &BTreeSet::new())
+    }
+
+    /// Like [`Self::import`]. The members of `foreign_topics` use another network, so an upload of
+    /// those events does not reach them, and the status counts them neither as saved nor as unsaved.
+    pub fn import_with_foreign_topics(
+        &mut self,
+        envelopes: Vec<Envelope>,
+        foreign_topics: &BTreeSet<Topic>,
+    ) -> Result<ImportCounts, Error> {
+        self.commit_by_priority(envelopes, |engine, envelopes, priority| {
+            engine.commit_import(envelopes, foreign_topics, priority)
+        })
     }
 
     fn commit_import(
         &mut self,
         envelopes: Vec<Envelope>,
+        foreign_topics: &BTreeSet<Topic>,
         priority: Priority,
     ) -> Result<ImportCounts, Error> {
         self.tune_store(envelopes.len())?;
@@ -177,6 +190,7 @@ impl Engine {
             }
             for (topic, event_count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
+                let event_count = if foreign_topics.contains(&topic) { 0 } else { event_count };
                 transaction.record_import(topic, first_epoch, event_count)?;
             }
             transaction.record_imported_epochs(if has_retention { &envelopes } else { &[] })?;

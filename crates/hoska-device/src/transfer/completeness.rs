@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::line::Position;
 
 /// Further exports in one input are not checked.
-const MAX_EXPORT_COUNT: usize = 4096;
+pub(super) const MAX_EXPORT_COUNT: usize = 4096;
 /// Bounds the memory of shuffled input to about 100 MB. Further lines are not checked.
 const MAX_EARLY_LINE_COUNT: usize = 1 << 22;
 

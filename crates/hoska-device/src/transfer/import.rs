@@ -1,12 +1,12 @@
 //! Splits a byte stream into lines, and commits their events in batches.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
-use hoska_wire::{Class, Envelope};
+use hoska_wire::{Class, Envelope, Topic};
 use tokio::task::JoinHandle;
 
-use super::completeness::{Completeness, Verdict};
+use super::completeness::{Completeness, MAX_EXPORT_COUNT, Verdict};
 use super::export::read_network_id;
 use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
 use super::report::{Defect, ImportReport, InvalidLine};
@@ -67,7 +67,7 @@ impl Importer {
         self.wait_for_commit().await?;
         self.import_refused_ancestors().await?;
         let own_network = read_network_id(&self.device).await?;
-        if self.decoder.networks.iter().any(|&network| network != own_network) {
+        if self.decoder.networks.values().any(|&network| network != own_network) {
             self.decoder.report.defect = Some(Defect::from_other_network());
             self.decoder.report.is_verified = false;
         }
@@ -97,13 +97,18 @@ impl Importer {
 
     async fn start_commit(&mut self) -> Result<(), Error> {
         self.wait_for_commit().await?;
+        let foreign_topics = self.decoder.list_foreign_topics(read_network_id(&self.device).await?);
         let (device, batch) = (self.device.clone(), self.decoder.take_batch());
         if !batch.is_empty() {
             let messages = batch
                 .iter()
                 .filter(|it| matches!(it.header().class, Class::Urgent | Class::Message));
             self.pending_messages = messages.cloned().collect();
-            let commit = async move { device.call(move |engine| engine.import(batch)).await };
+            let commit = async move {
+                device
+                    .call(move |engine| engine.import_with_foreign_topics(batch, &foreign_topics))
+                    .await
+            };
             self.commit = Some(tokio::spawn(commit));
         }
         Ok(())
@@ -138,8 +143,10 @@ struct Decoder {
     batch_byte_count: usize,
     valid_line_count: u64,
     has_line_without_checksum: bool,
-    /// The networks that the lines name. Two suffice to show that one is not the device's.
-    networks: BTreeSet<u64>,
+    /// The export and the topic of each event in `batch` whose line names its export.
+    batch_topics: BTreeSet<(u64, Topic)>,
+    /// The network that each export names.
+    networks: BTreeMap<u64, u64>,
     completeness: Completeness,
     report: ImportReport,
 }
@@ -164,8 +171,9 @@ impl Decoder {
             match decode_fields(text) {
                 Ok((envelope, position)) => {
                     self.valid_line_count += 1;
-                    if self.networks.len() < 2 {
-                        self.networks.extend(position.and_then(|position| position.network));
+                    if self.networks.len() < MAX_EXPORT_COUNT {
+                        self.networks
+                            .extend(position.and_then(|it| Some((it.export, it.network?))));
                     }
                     match position {
                         Some(position) => self.completeness.record_line(position),
@@ -173,6 +181,7 @@ impl Decoder {
                     }
                     if let Some(envelope) = envelope {
                         self.batch_byte_count += envelope.bytes().len();
+                        self.batch_topics.extend(position.map(|it| (it.export, envelope.topic())));
                         self.batch.push(envelope);
                     }
                 }
@@ -203,7 +212,14 @@ impl Decoder {
         self.batch.len() >= COMMIT_EVENT_COUNT || self.batch_byte_count >= COMMIT_BYTE_COUNT
     }
 
+    /// Lists the topics of the batch that come from exports of another network than `own_network`.
+    fn list_foreign_topics(&self, own_network: u64) -> BTreeSet<Topic> {
+        let is_foreign = |export| self.networks.get(export).is_some_and(|&it| it != own_network);
+        self.batch_topics.iter().filter(|(export, _)| is_foreign(export)).map(|it| it.1).collect()
+    }
+
     fn take_batch(&mut self) -> Vec<Envelope> {
+        self.batch_topics.clear();
         self.batch_byte_count = 0;
         mem::take(&mut self.batch)
     }

@@ -340,8 +340,14 @@ fn export_of_another_network_is_reported() {
     run_json(&directory, &["export", format_path(&path)]);
     let import = |fixture| {
         let (directory, _) = create_store(fixture, "courier", &["--name", "Courier"]);
-        run_command(&directory, &["import", format_path(&path)])
+        let output = run_command(&directory, &["import", format_path(&path)]);
+        (output, run_json(&directory, &["status"])["unsaved_imports"].as_u64().unwrap())
     };
-    import(&fixture).expect_success();
-    import(&other).expect_failure(2, "from another network");
+    let (output, counted_event_count) = import(&fixture);
+    output.expect_success();
+    assert!(counted_event_count > 0);
+    // Only the events that count as unsaved are later reported as uploaded.
+    let (output, counted_event_count) = import(&other);
+    output.expect_failure(2, "from another network");
+    assert_eq!(counted_event_count, 0);
 }
