@@ -143,6 +143,20 @@ impl Engine {
         Self::create(directory, &network, &secrets, None, environment)
     }
 
+    /// Like [`Self::create_unlinked`], but only `user` can link the device.
+    pub fn create_unlinked_for_user(
+        directory: &Path,
+        network: Network,
+        user: hoska_group::UserId,
+        environment: Environment,
+    ) -> Result<Self, Error> {
+        let mut engine = Self::create_unlinked(directory, network, environment)?;
+        engine.transact(|transaction| {
+            identity::expected_user::store_expected_user(&transaction.gate, user)
+        })?;
+        Ok(engine)
+    }
+
     /// Creates a store with a new device of the user that owns `recovery_key`. Once connected,
     /// it finds the user's groups and asks their members to admit it.
     ///

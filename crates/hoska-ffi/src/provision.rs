@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use hoska_device::model::UserId;
 use hoska_device::text::is_blank;
 use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
 use hoska_wire::Network;
@@ -17,10 +18,21 @@ fn create_user(directory: &str, network: &str, name: &str) -> Result<String, Hos
     Ok(Engine::create_user(directory, network, name, Environment::default())?.1)
 }
 
-/// Creates a store with a device that waits to be linked by another device of its user.
-#[uniffi::export]
-fn create_unlinked_device(directory: &str, network: &str) -> Result<(), HoskaError> {
-    Engine::create_unlinked(Path::new(directory), parse_network(network)?, Environment::default())?;
+/// Creates a store with a device that waits to be linked by another device of its user. With
+/// `user_id`, no other user can link it.
+#[uniffi::export(default(user_id = None))]
+fn create_unlinked_device(
+    directory: &str,
+    network: &str,
+    user_id: Option<UserId>,
+) -> Result<(), HoskaError> {
+    let (directory, network) = (Path::new(directory), parse_network(network)?);
+    match user_id {
+        Some(user) => {
+            Engine::create_unlinked_for_user(directory, network, user, Environment::default())?
+        }
+        None => Engine::create_unlinked(directory, network, Environment::default())?,
+    };
     Ok(())
 }
 

@@ -35,6 +35,7 @@ const MIGRATIONS: [&[&str]; 7] = [
     &[include_str!("schema/v6/standing.sql")],
     &[
         include_str!("schema/v7/compositions.sql"),
+        include_str!("schema/v7/identity.sql"),
         include_str!("schema/v7/invitations.sql"),
         include_str!("schema/v7/keys.sql"),
         include_str!("schema/v7/receipts.sql"),

@@ -5,6 +5,7 @@ use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::events::records::Annotation;
+use crate::identity::expected_user::find_expected_user;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
@@ -38,7 +39,12 @@ impl Transaction<'_> {
                 self.receive_further_link(&sender, &contact.log)?
             }
             Notice::LinkRefusal => self.receive_link_refusal(sender.derive_id())?,
-            Notice::Link { contact, .. } => self.adopt_user(contact)?,
+            Notice::Link { contact, .. } => {
+                if find_expected_user(&self.gate)?.is_some_and(|it| it != contact.log.user_id()) {
+                    return Ok(self.gate.reject(ready, "the link request names another user")?);
+                }
+                self.adopt_user(contact)?;
+            }
             Notice::UserLog(log) if is_linked => self.receive_log(&log)?,
             Notice::DeviceLabels { log, labels } if is_linked => {
                 self.receive_labels(sender, &log, labels)?;

@@ -10,6 +10,7 @@ use hoska_wire::Topic;
 
 use crate::Engine;
 use crate::groups::blockers::Blocker;
+use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -21,6 +22,7 @@ impl Engine {
     /// Returns who this device is.
     pub fn get_identity(&mut self) -> Result<Identity, Error> {
         let warning = self.transact(|transaction| transaction.describe_reset_conflict())?;
+        let user = self.transact(|transaction| find_expected_user(&transaction.gate))?;
         let (secrets, contact) = (&self.memory.secrets, self.memory.contact.as_deref());
         Ok(Identity {
             user_id: contact.map(|contact| contact.log.user_id()),
@@ -30,7 +32,9 @@ impl Engine {
                 let log = contact.log.with_sibling_key(secrets);
                 Contact { name: contact.name.clone(), log }.to_string()
             }),
-            link_request: contact.is_none().then(|| secrets.to_link_request().to_string()),
+            link_request: contact.is_none().then(|| {
+                hoska_group::LinkRequest { user, ..secrets.to_link_request() }.to_string()
+            }),
             is_revoked: self.memory.is_revoked(),
             warning: warning.or_else(|| describe_excess_devices(&contact?.log)),
         })

@@ -16,13 +16,18 @@ impl Engine {
     /// Links the device that made `link_request`, admits it to every group and sends it the keyring.
     /// Each group waits for a sync or an export, so a link that is revoked before then reveals none.
     pub fn link_device(&mut self, link_request: &str) -> Result<DeviceId, Error> {
-        let request @ LinkRequest { keys, token } = parse_link_request(link_request)?;
+        let request @ LinkRequest { keys, token, user } = parse_link_request(link_request)?;
         let device_id = keys.derive_id();
         self.transact(|transaction| {
             let signer = transaction.get_signer()?;
             let mut log = signer.contact.log.clone();
             if log.is_live(device_id) {
                 return Ok(device_id);
+            }
+            if let Some(user) = user.filter(|&user| user != log.user_id()) {
+                return Err(Error::NotPermitted(format!(
+                    "link_request is for user {user}, and this device belongs to another"
+                )));
             }
             transaction.check_device_is_unused(device_id)?;
             transaction.check_request_is_unclaimed(&request)?;

@@ -2,6 +2,7 @@
 
 pub(crate) mod device_labels;
 pub(crate) mod devices;
+pub(crate) mod expected_user;
 pub(crate) mod profile;
 pub(crate) mod recovery;
 pub(crate) mod resets;

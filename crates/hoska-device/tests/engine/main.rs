@@ -11,6 +11,7 @@ mod imports;
 mod joining;
 mod lan;
 mod late_messages;
+mod link_requests;
 mod live_commits;
 mod membership_faults;
 mod messages;

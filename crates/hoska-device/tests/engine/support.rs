@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use tempfile::TempDir;
 
 pub struct Peer {
-    engine: Engine,
+    pub engine: Engine,
     pub directory: TempDir,
 }
 

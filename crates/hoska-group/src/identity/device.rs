@@ -113,7 +113,7 @@ impl DeviceSecrets {
     /// Returns what another device needs to link this one. It is the same on every call.
     pub fn to_link_request(&self) -> LinkRequest {
         let token = LinkToken(derive_prefix("hoska v1 link token", &[self.seed()]));
-        LinkRequest { keys: self.public_keys(), token }
+        LinkRequest { keys: self.public_keys(), token, user: None }
     }
 
     /// Returns a nonce or secret for the event that `context` and `body` determine. If `rng`

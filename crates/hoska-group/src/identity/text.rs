@@ -11,16 +11,18 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::pasted::find_single_payload;
-use super::{DeviceKeys, LinkToken, UserLog};
+use super::{DeviceKeys, LinkToken, UserId, UserLog};
 use crate::crypto::derive_prefix;
 
 pub(super) const CONTACT_PREFIX: &str = "hoska-contact-";
 const LINK_REQUEST_PREFIX: &str = "hoska-link-";
-/// That of link requests and recovery keys.
+/// That of recovery keys, and of link requests that name no user.
 pub(super) const KEY_FORMAT_VERSION: u8 = 1;
 /// Version 2 has more kinds of log entries than version 1, and is otherwise the same. A contact has
 /// the lowest version that fits, so that an upgrade changes no printed one.
 const CONTACT_FORMAT_VERSION: u8 = 2;
+/// That of link requests that name a user.
+const NAMED_REQUEST_FORMAT_VERSION: u8 = 2;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const CHECKSUM_CONTEXT: &str = "hoska v1 text checksum";
 
@@ -34,12 +36,14 @@ pub struct Contact {
 }
 
 /// What a device needs to link a new sibling. `Display` and `FromStr` use URL-safe text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkRequest {
     /// The new device's public keys.
     pub keys: DeviceKeys,
     /// The link notice echoes this, so that nobody else can link the waiting device.
     pub token: LinkToken,
+    /// The only user that may link the device, if the device knows it.
+    pub user: Option<UserId>,
 }
 
 /// Text that is not a contact, link request or recovery key.
@@ -94,7 +98,13 @@ impl FromStr for Contact {
 
 impl fmt::Display for LinkRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&encode_text(LINK_REQUEST_PREFIX, KEY_FORMAT_VERSION, self))
+        let Self { keys, token, user } = self;
+        formatter.write_str(&match user {
+            None => encode_text(LINK_REQUEST_PREFIX, KEY_FORMAT_VERSION, &(keys, token)),
+            Some(user) => {
+                encode_text(LINK_REQUEST_PREFIX, NAMED_REQUEST_FORMAT_VERSION, &(keys, token, user))
+            }
+        })
     }
 }
 
@@ -102,7 +112,14 @@ impl FromStr for LinkRequest {
     type Err = ParseTextError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        decode_text(LINK_REQUEST_PREFIX, "link request", KEY_FORMAT_VERSION, text)
+        const KIND: &str = "link request";
+        let payload = find_single_payload(LINK_REQUEST_PREFIX, KIND, text)?;
+        if payload.first() == Some(&KEY_FORMAT_VERSION) {
+            let (keys, token) = decode_payload(KIND, KEY_FORMAT_VERSION, &payload)?;
+            return Ok(Self { keys, token, user: None });
+        }
+        let (keys, token, user) = decode_payload(KIND, NAMED_REQUEST_FORMAT_VERSION, &payload)?;
+        Ok(Self { keys, token, user: Some(user) })
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::{ArgGroup, Args};
 use hoska::Error;
 use hoska::arguments::parse_name;
-use hoska_device::model::Identity;
+use hoska_device::model::{Identity, UserId};
 use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
 use serde::Serialize;
 use serde_json::json;
@@ -29,6 +29,9 @@ pub struct InitCommand {
     /// Create a device that waits for `hoska devices link` on another device of the user
     #[arg(long, group = "mode")]
     link: bool,
+    /// The ID of the only user that may link the device, from `hoska me` on another device
+    #[arg(long, value_name = "USER_ID", requires = "link", conflicts_with = "name")]
+    user: Option<UserId>,
     /// Create a device for the user whose recovery key is on standard input
     #[arg(long, requires = "name", conflicts_with = "link")]
     recover: bool,
@@ -91,7 +94,12 @@ impl InitCommand {
                     Engine::create_user(directory, network, name, environment)?;
                 (engine, Some(recovery_key))
             }
-            None => (Engine::create_unlinked(directory, network, environment)?, None),
+            None => match self.user {
+                Some(user) => {
+                    (Engine::create_unlinked_for_user(directory, network, user, environment)?, None)
+                }
+                None => (Engine::create_unlinked(directory, network, environment)?, None),
+            },
         };
         let identity = engine.get_identity()?;
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
