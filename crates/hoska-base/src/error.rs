@@ -32,6 +32,9 @@ pub enum Error {
     /// A composition no longer has the version that the caller has read.
     #[error("another client has changed or sent the composition; read it again")]
     CompositionChanged,
+    /// The composition that would receive an edited send has other input.
+    #[error("the composition has other input; send or clear it, or pass another composition_id")]
+    CompositionInUse,
     /// The device does not belong to a user yet.
     #[error("device is not linked to a user")]
     NotLinked,
@@ -213,6 +216,7 @@ impl Error {
             Self::NotLinked
             | Self::NotSynced(_)
             | Self::CompositionChanged
+            | Self::CompositionInUse
             | Self::BackupExists(_)
             | Self::UnsavedImports(_)
             | Self::BackupInProgress

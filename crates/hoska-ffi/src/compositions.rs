@@ -31,6 +31,8 @@ struct Composition {
     files: Vec<CompositionFile>,
     #[uniffi(default)]
     version: String,
+    #[uniffi(default)]
+    composition_id: String,
 }
 
 #[uniffi::remote(Record)]
@@ -46,30 +48,44 @@ struct CompositionSend {
     expected_version: Option<String>,
 }
 
+/// Without a `composition_id`, each method uses the group's oldest composition.
 #[uniffi::export]
 impl Device {
-    /// Returns a group's unsent input.
-    async fn get_composition(&self, group_id: GroupId) -> Result<Composition, HoskaError> {
-        self.call(move |engine| engine.get_composition(group_id)).await
+    /// Lists a group's unsent messages, oldest first.
+    async fn list_compositions(&self, group_id: GroupId) -> Result<Vec<Composition>, HoskaError> {
+        self.call(move |engine| engine.list_compositions(group_id)).await
     }
 
-    /// Replaces a group's unsent input, except its files.
+    /// Returns an unsent message.
+    #[uniffi::method(default(composition_id = None))]
+    async fn get_composition(
+        &self,
+        group_id: GroupId,
+        composition_id: Option<String>,
+    ) -> Result<Composition, HoskaError> {
+        let address = CompositionAddress { group_id, composition_id };
+        self.call(move |engine| engine.get_composition(address)).await
+    }
+
+    /// Replaces an unsent message, except its files.
     /// With `expected_version`, it is a `Conflict` if another client has changed it.
-    #[uniffi::method(default(expected_version = None))]
+    #[uniffi::method(default(expected_version = None, composition_id = None))]
     async fn set_composition(
         &self,
         group_id: GroupId,
         fields: CompositionFields,
         expected_version: Option<String>,
+        composition_id: Option<String>,
     ) -> Result<Composition, HoskaError> {
+        let address = CompositionAddress { group_id, composition_id };
         self.call(move |engine| {
-            engine.update_composition(group_id, &fields, expected_version.as_deref())
+            engine.update_composition(address, &fields, expected_version.as_deref())
         })
         .await
     }
 
     /// Appends a file of up to 16 MiB. A photo or video loses its metadata unless `keep_metadata` is set.
-    #[uniffi::method(default(keep_metadata = false))]
+    #[uniffi::method(default(keep_metadata = false, composition_id = None))]
     async fn add_composition_file(
         &self,
         group_id: GroupId,
@@ -77,47 +93,59 @@ impl Device {
         media_type: String,
         content: Vec<u8>,
         keep_metadata: bool,
+        composition_id: Option<String>,
     ) -> Result<CompositionFile, HoskaError> {
+        let address = CompositionAddress { group_id, composition_id };
         let file = NewFile { name, media_type, bytes: content.into() };
-        self.call(move |engine| engine.add_composition_file(group_id, file, keep_metadata)).await
+        self.call(move |engine| engine.add_composition_file(address, file, keep_metadata)).await
     }
 
     /// Returns a file of a composition.
+    #[uniffi::method(default(composition_id = None))]
     async fn read_composition_file(
         &self,
         group_id: GroupId,
         file_id: String,
+        composition_id: Option<String>,
     ) -> Result<Vec<u8>, HoskaError> {
-        let file = self.call(move |engine| engine.read_composition_file(group_id, &file_id));
+        let address = CompositionAddress { group_id, composition_id };
+        let file = self.call(move |engine| engine.read_composition_file(address, &file_id));
         Ok(file.await?.bytes.into())
     }
 
     /// Removes a file from a composition.
+    #[uniffi::method(default(composition_id = None))]
     async fn remove_composition_file(
         &self,
         group_id: GroupId,
         file_id: String,
+        composition_id: Option<String>,
     ) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.remove_composition_file(group_id, &file_id)).await
+        let address = CompositionAddress { group_id, composition_id };
+        self.call(move |engine| engine.remove_composition_file(address, &file_id)).await
     }
 
     /// Sends `request`, clears the composition's fields and removes the sent files, all atomically.
+    #[uniffi::method(default(composition_id = None))]
     async fn send_composition(
         &self,
         group_id: GroupId,
         request: CompositionSend,
+        composition_id: Option<String>,
     ) -> Result<Vec<OperationId>, HoskaError> {
-        self.call(move |engine| engine.send_composition(group_id, request)).await
+        let address = CompositionAddress { group_id, composition_id };
+        self.call(move |engine| engine.send_composition(address, request)).await
     }
 
-    /// Cancels a queued or failed send, and appends its content to the composition of its own group
-    /// or of `group_id`.
-    #[uniffi::method(default(group_id = None))]
+    /// Cancels a queued or failed send, and moves its content to a composition of its own group or of
+    /// `group_id`. It is a `Conflict` unless that composition is empty.
+    #[uniffi::method(default(group_id = None, composition_id = None))]
     async fn edit_operation(
         &self,
         operation_id: OperationId,
         group_id: Option<GroupId>,
+        composition_id: Option<String>,
     ) -> Result<Composition, HoskaError> {
-        self.call(move |engine| engine.edit_operation(operation_id, group_id)).await
+        self.call(move |engine| engine.move_operation(operation_id, group_id, composition_id)).await
     }
 }

@@ -96,6 +96,7 @@ struct GroupSummary {
     unread_count: u64,
     urgent_count: u64,
     has_composition: bool,
+    outbox: OutboxCounts,
     read_sequence: Sequence,
     last_sequence: Sequence,
 }
@@ -140,11 +141,21 @@ struct QueuedRename {
 }
 
 #[uniffi::remote(Record)]
+struct OutboxCounts {
+    queued_count: u64,
+    sealed_count: u64,
+    failed_count: u64,
+    failed_change_count: u64,
+}
+
+#[uniffi::remote(Record)]
 struct Member {
     user_id: UserId,
     name: String,
     role: Role,
     contact: String,
+    #[uniffi(default)]
+    device_ids: Vec<DeviceId>,
 }
 
 #[uniffi::remote(Record)]
@@ -379,6 +390,8 @@ struct Connectivity {
     lan_address: Option<String>,
     lan_peer_count: Count,
     last_error: Option<String>,
+    #[uniffi(default)]
+    is_credential_refused: bool,
 }
 
 #[uniffi::remote(Record)]

@@ -33,4 +33,7 @@ pub struct Connectivity {
     pub lan_peer_count: usize,
     /// Why the latest connection or store operation failed. Cleared when a catch-up completes.
     pub last_error: Option<String>,
+    /// Whether a relay has refused the credential as revoked or invalid, and none has accepted it since.
+    #[serde(default)]
+    pub is_credential_refused: bool,
 }

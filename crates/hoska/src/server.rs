@@ -11,6 +11,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::serve::Listener;
 use hoska_device::Device;
+use hoska_device::model::DeviceId;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -30,6 +31,8 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// With [`MAX_HEAD_SIZE`], this bounds the memory that callers without the token can occupy.
 const MAX_UNAUTHENTICATED_COUNT: u64 = 256;
 const MAX_HEAD_SIZE: usize = 128 << 10;
+/// No service has a port from here on. Its two high bits are set, and no others.
+const FIRST_DYNAMIC_PORT: u16 = 49_152;
 
 /// A bound socket for the API of one device.
 pub struct Server {
@@ -49,6 +52,18 @@ impl Server {
             token: hex::encode(rand::random::<[u8; 32]>()),
         };
         Ok(Self { listener, endpoint })
+    }
+
+    /// Listens on a port that is derived from `device_id`, or on any free one if that is in use. A
+    /// browser keeps unsent input per port, so a tab can continue that of the device's previous run.
+    pub async fn bind_usual_port(device_id: DeviceId) -> Result<Self, Error> {
+        let hash = blake3::hash(device_id.to_string().as_bytes());
+        let port =
+            u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]]) | FIRST_DYNAMIC_PORT;
+        match Self::bind(port).await {
+            Ok(server) => Ok(server),
+            Err(_) => Self::bind(0).await,
+        }
     }
 
     /// Returns the URL and the token.

@@ -4,10 +4,28 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Attachment, EventId, GroupId, Location, UserId};
 
+/// The most compositions of one group.
+pub const MAX_COMPOSITION_COUNT: usize = 256;
 /// The most files in one composition.
 pub const MAX_COMPOSITION_FILE_COUNT: usize = 32;
 /// The largest total size of the files in one composition, in bytes.
 pub const MAX_COMPOSITION_SIZE: usize = 64 << 20;
+
+/// Selects one of a group's compositions. A [`GroupId`] alone selects the oldest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CompositionAddress {
+    /// The group.
+    pub group_id: GroupId,
+    /// Up to 64 bytes that a client has chosen. `None` selects the group's oldest composition, or
+    /// the empty ID if it has none.
+    pub composition_id: Option<String>,
+}
+
+impl From<GroupId> for CompositionAddress {
+    fn from(group_id: GroupId) -> Self {
+        Self { group_id, composition_id: None }
+    }
+}
 
 /// A composition without its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,7 +59,7 @@ pub struct CompositionFile {
     pub attachment: Attachment,
 }
 
-/// The unsent input of one group. It stays on this device.
+/// One unsent message of a group. It stays on this device.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Composition {
@@ -53,6 +71,9 @@ pub struct Composition {
     pub files: Vec<CompositionFile>,
     /// Identifies the value of `fields`. It is empty for the default value.
     pub version: String,
+    /// Distinguishes it from the group's other compositions.
+    #[serde(default)]
+    pub composition_id: String,
 }
 
 /// A request to send a composition. It states the content, so it sends only what the user saw.

@@ -123,12 +123,30 @@ pub struct GroupSummary {
     pub unread_count: u64,
     /// The messages that have an urgent mark.
     pub urgent_count: u64,
-    /// Whether the group's composition has any content.
+    /// Whether the group has a composition that is not empty.
     pub has_composition: bool,
+    /// What this device has not delivered to the group.
+    #[serde(flatten)]
+    pub outbox: OutboxCounts,
     /// No message up to this sequence is unread. Later ones may have been marked individually.
     pub read_sequence: Sequence,
     /// The feed sequence of the group's latest event, by which groups sort by activity.
     pub last_sequence: Sequence,
+}
+
+/// The sends of a group that are not saved, by state, and its failed membership changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct OutboxCounts {
+    /// The sends that are `queued`.
+    pub queued_count: u64,
+    /// The sends that are `sealed`.
+    pub sealed_count: u64,
+    /// The sends that have failed, and are not discarded.
+    pub failed_count: u64,
+    /// The additions, removals and leaves that have failed, and are not discarded.
+    pub failed_change_count: u64,
 }
 
 /// A group in its current state.
@@ -220,4 +238,7 @@ pub struct Member {
     pub role: Role,
     /// What is needed to add the user to another group.
     pub contact: String,
+    /// The user's live devices in this group.
+    #[serde(default)]
+    pub device_ids: Vec<DeviceId>,
 }

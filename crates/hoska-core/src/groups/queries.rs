@@ -12,6 +12,8 @@ use crate::Engine;
 use crate::groups::blockers::Blocker;
 use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
+use crate::messages::composition_table::has_composition;
+use crate::outbox::counts::count_outbox;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{
@@ -74,11 +76,20 @@ impl Engine {
             let is_removed = summary.membership == Membership::Removed;
             let members = group.get_current_view().members.iter();
             let members = members.filter(|member| !is_removed || member.user != own_user);
+            // The group learns of a sibling's revocation only with its next key.
+            let own_contact = transaction.memory.contact.clone().ok_or(Error::NotLinked)?;
+            let is_live = |&id: &_| own_contact.log.find_device(id).is_none_or(|it| !it.is_revoked);
             let members = members.map(|member| Member {
                 user_id: member.user,
                 name: member.name.to_string(),
                 role: member.role.into(),
                 contact: group.build_contact(&member.name, &member.log).to_string(),
+                device_ids: member
+                    .log
+                    .iter_live_devices()
+                    .map(|it| it.id)
+                    .filter(is_live)
+                    .collect(),
             });
             let blockers = transaction.list_blockers(group_id)?.into_iter();
             let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
@@ -162,8 +173,9 @@ impl Transaction<'_> {
         let (is_closed, needs_upgrade) =
             (self.is_closed(topic)?, self.find_blocker(topic)? == Some(Blocker::Unsupported));
         let (urgent_count, has_composition) =
-            (self.count_urgent_marks(topic)?, self.has_composition(topic)?);
+            (self.count_urgent_marks(topic)?, has_composition(&self.gate, topic)?);
         let restored_count = self.count_restored_requests(topic)?;
+        let outbox = count_outbox(&self.gate, topic)?;
         let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,
                      dropped_count FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
@@ -182,6 +194,7 @@ impl Transaction<'_> {
                 unread_count,
                 urgent_count,
                 has_composition,
+                outbox,
                 last_sequence,
                 read_sequence,
             })

@@ -60,6 +60,23 @@ impl Transaction<'_> {
             .then_some("the other user has left this direct conversation; start a new one"))
     }
 
+    /// Returns whether the groups are equal, or are direct groups of one pair of users.
+    pub(crate) fn is_same_conversation(
+        &mut self,
+        first: Topic,
+        second: Topic,
+    ) -> Result<bool, Error> {
+        if first == second {
+            return Ok(true);
+        }
+        let (first, second) = (self.get_joined_group(first)?, self.get_joined_group(second)?);
+        let view = first.get_current_view();
+        Ok(first.info().is_direct
+            && second.info().is_direct
+            && view.members.len() == 2
+            && view.members.iter().all(|member| second.find_first_epoch(member.user).is_some()))
+    }
+
     /// Lists the groups that [`Self::find_group_of_repeated_send`] searches for each of `key_count` keys.
     pub fn list_repetition_candidates(
         &mut self,
@@ -90,14 +107,28 @@ impl Transaction<'_> {
         idempotency_key: Option<&str>,
         send: Option<(&NewMessage, Option<&NewFile>)>,
     ) -> Result<Option<Topic>, Error> {
-        let Some(key) = idempotency_key else { return Ok(None) };
+        let (Some(key), Some(send)) = (idempotency_key, send) else { return Ok(None) };
+        self.find_keyed_group(topic, candidates, key, |it, other, id| {
+            it.has_content(other, id, send)
+        })
+    }
+
+    /// Like [`Self::find_group_of_repeated_send`]. `is_equal` compares the content with that of an
+    /// operation beyond a succession.
+    pub(super) fn find_keyed_group(
+        &mut self,
+        topic: Topic,
+        candidates: &[Topic],
+        key: &str,
+        is_equal: impl Fn(&mut Transaction, Topic, OperationId) -> Result<bool, Error>,
+    ) -> Result<Option<Topic>, Error> {
         for &other in candidates {
             if let Some(id) = self.find_keyed_operation(other, key)?
                 && self.find_keyed_operation(topic, key)?.is_none()
                 && self.is_same_conversation(other, topic)?
                 && (self.get_joined_group(other)?.info().predecessor
                     == self.get_joined_group(topic)?.info().predecessor
-                    || send.map_or(Ok(false), |send| self.has_content(other, id, send))?)
+                    || is_equal(self, other, id)?)
             {
                 return Ok(Some(other));
             }
@@ -106,7 +137,7 @@ impl Transaction<'_> {
     }
 
     /// Returns whether the keyed operation `id` has the text and location of `message`, and `file`.
-    fn has_content(
+    pub(super) fn has_content(
         &mut self,
         topic: Topic,
         id: OperationId,

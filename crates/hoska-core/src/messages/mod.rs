@@ -2,6 +2,7 @@
 
 pub(crate) mod acknowledgments;
 pub(crate) mod attachments;
+pub(crate) mod composition_table;
 pub(crate) mod compositions;
 pub(crate) mod direct;
 pub(crate) mod dismissals;

@@ -1,6 +1,7 @@
 //! From a call to signed events that are applied locally and queued for upload.
 
 pub(crate) mod control;
+pub(crate) mod counts;
 pub(crate) mod draft_identity;
 pub(crate) mod drafts;
 pub(crate) mod group_work;

@@ -14,6 +14,7 @@ use hoska_wire::{Class, Envelope, EventId, Topic};
 use super::MAX_SCANNED_BYTES;
 use crate::Engine;
 use crate::events::records::parse_envelope;
+use crate::messages::composition_table::has_composition;
 use crate::outbox::operation_states::{IS_UNSAVED, SEALED};
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -151,7 +152,7 @@ impl Transaction<'_> {
                 "leave the group before deleting it"
             } else if self.gate.has_row(query, [topic.0])? {
                 "the conversation has messages that were not sent; edit or cancel them first"
-            } else if !is_forced && self.has_composition(topic)? {
+            } else if !is_forced && has_composition(&self.gate, topic)? {
                 "the conversation has input that was not sent; clear it, or force the deletion"
             } else {
                 return Ok(());
@@ -229,7 +230,6 @@ impl Transaction<'_> {
         for delete in [
             "DELETE FROM compositions WHERE topic = ?",
             "DELETE FROM composition_files WHERE topic = ?",
-            "DELETE FROM edited_drafts WHERE topic = ?",
         ] {
             self.gate.execute(delete, [topic.0])?;
         }

@@ -11,6 +11,14 @@ fn build_file(name: &str) -> NewFile {
     NewFile { name: name.into(), media_type: "text/plain".into(), bytes: name.repeat(9).into() }
 }
 
+fn build_address(group_id: GroupId, composition_id: &str) -> CompositionAddress {
+    CompositionAddress { group_id, composition_id: Some(composition_id.into()) }
+}
+
+fn build_text(text: &str) -> CompositionFields {
+    CompositionFields { text: text.into(), ..CompositionFields::default() }
+}
+
 fn build_fields(parent: EventId) -> CompositionFields {
     let (parent, location) = (Some(parent), Some(LOCATION));
     CompositionFields {
@@ -31,7 +39,12 @@ fn composition_survives_a_crash_and_a_send_keeps_files_that_it_does_not_name() {
     let files = ["a", "b", "c"]
         .map(|name| alice.add_composition_file(group, build_file(name), false).unwrap());
     let mut alice = alice.open_crash_image();
-    let expected = Composition { fields: build_fields(parent), files: files.to_vec(), version };
+    let expected = Composition {
+        fields: build_fields(parent),
+        files: files.to_vec(),
+        version,
+        ..Composition::default()
+    };
     assert_eq!(alice.get_composition(group).unwrap(), expected);
 
     let request = CompositionSend {
@@ -126,9 +139,14 @@ fn failed_file_can_be_read_and_moved_to_another_composition() {
 
     let typed = CompositionFields { text: "typed".into(), ..CompositionFields::default() };
     bob.set_composition(other, &typed).unwrap();
-    let Composition { fields, files, .. } = bob.edit_operation(operation_id, Some(other)).unwrap();
-    assert_eq!((fields.text.as_str(), fields.parent), ("typed\nmap", None));
-    assert_eq!(bob.read_composition_file(other, &files[0].file_id).unwrap(), build_file("a"));
+    let error = bob.edit_operation(operation_id, Some(other)).unwrap_err();
+    assert_eq!(error.category(), ErrorCategory::Conflict);
+    let Composition { fields, files, .. } =
+        bob.move_operation(operation_id, Some(other), Some("edit".into())).unwrap();
+    assert_eq!((fields.text.as_str(), fields.parent), ("map", None));
+    let file = bob.read_composition_file(build_address(other, "edit"), &files[0].file_id);
+    assert_eq!(file.unwrap(), build_file("a"));
+    assert_eq!(bob.get_composition(other).unwrap().fields, typed);
     assert!(bob.get_operation(operation_id).is_err());
 }
 
@@ -305,4 +323,98 @@ fn edited_draft_stays_ahead_of_an_addition_if_the_caller_omits_the_excluded_user
     alice.send_text(group, "welcome");
     dana.pull(&mut alice);
     assert_eq!(dana.get_texts(group), ["welcome"]);
+}
+
+#[test]
+fn compositions_of_one_group_share_nothing_and_the_oldest_is_the_default() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let [first, second] = ["z", "a"].map(|id| build_address(group, id));
+    let file = alice.add_composition_file(first.clone(), build_file("a"), false).unwrap();
+    alice.set_composition(second.clone(), &build_text("second")).unwrap();
+    alice.set_composition(first, &build_text("first")).unwrap();
+    let mut alice = alice.restart("restarted");
+    let compositions = alice.list_compositions(group).unwrap();
+    let contents = compositions.iter().map(|it| (it.fields.text.as_str(), it.files.len()));
+    assert_eq!(Vec::from_iter(contents), [("first", 1), ("second", 0)]);
+
+    let request = CompositionSend { file_ids: vec![file.file_id], ..Default::default() };
+    let error = alice.send_composition(second, request).unwrap_err();
+    assert_eq!(error.category(), ErrorCategory::NotFound, "the file is another composition's");
+    send_stored_composition(&mut alice, group, "key").unwrap();
+    assert_eq!(alice.list_compositions(group).unwrap(), compositions[1..]);
+    assert_eq!(alice.get_composition(group).unwrap(), compositions[1]);
+}
+
+#[test]
+fn composition_above_the_limit_is_refused_and_the_others_stay_writable() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let mut set_text = |index: usize, text| {
+        alice.set_composition(build_address(group, &index.to_string()), &build_text(text))
+    };
+    (0..MAX_COMPOSITION_COUNT).for_each(|index| drop(set_text(index, "a").unwrap()));
+    let error = set_text(MAX_COMPOSITION_COUNT, "a").unwrap_err();
+    assert_eq!(error.category(), ErrorCategory::InvalidArgument);
+    assert_eq!(set_text(0, "b").unwrap().fields.text, "b");
+}
+
+#[test]
+fn copy_of_an_edited_draft_has_its_file_and_excludes_a_later_member() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut []);
+    let edited = alice.send_file(group, build_message("not for bob"), build_file("a")).unwrap();
+    alice.edit_operation(edited, None).unwrap();
+    let copy = alice.copy_composition(group, "copy".into()).unwrap();
+    assert_eq!(alice.copy_composition(group, "copy".into()).unwrap(), copy);
+    let address = build_address(group, "copy");
+    let file = alice.read_composition_file(address.clone(), &copy.files[0].file_id);
+    assert_eq!(file.unwrap(), build_file("a"));
+    alice.add_members(group, &[bob.get_contact()], Role::Member).unwrap();
+    bob.pull(&mut alice);
+    let request = CompositionSend { fields: copy.fields, ..Default::default() };
+    let error = alice.send_composition(address, request).unwrap_err();
+    assert!(error.to_string().contains("bob was added"), "{error}");
+}
+
+#[test]
+fn repeated_composition_is_recognized_in_the_successor_of_a_direct_conversation() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let contacts = vec![bob.get_contact()];
+    let mut direct = NewGroup { name: "bob".into(), contacts, direct: true, ..Default::default() };
+    let group = alice.create_group(&direct).unwrap();
+    let file = alice.add_composition_file(group, build_file("a"), false).unwrap();
+    let requests = [("file", vec![file.file_id]), ("text", Vec::new())].map(|(key, file_ids)| {
+        let (fields, idempotency_key) = (build_text(key), Some(key.into()));
+        let request = CompositionSend { fields, file_ids, idempotency_key, ..Default::default() };
+        (alice.send_composition(group, request.clone()).unwrap(), request)
+    });
+    direct.predecessor = Some(group);
+    let successor = alice.create_group(&direct).unwrap();
+    let typed = alice.set_composition(successor, &build_text("typed since")).unwrap();
+    for (operation_ids, request) in &requests {
+        assert_eq!(&alice.send_composition(successor, request.clone()).unwrap(), operation_ids);
+    }
+    assert_eq!(alice.get_composition(successor).unwrap(), typed);
+
+    let request = CompositionSend { fields: typed.fields, ..requests[1].1.clone() };
+    alice.send_composition(successor, request).unwrap();
+    bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(successor), ["typed since"]);
+}
+
+#[test]
+fn summary_counts_the_sends_that_are_not_saved() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    bob.send_text(group, "sealed");
+    for text in ["first", "second"] {
+        bob.queue_draft(group, build_message(text));
+    }
+    let expected = OutboxCounts { queued_count: 2, sealed_count: 1, ..Default::default() };
+    assert_eq!(bob.get_group_summary(group).unwrap().outbox, expected);
+    alice.remove(group, &mut bob);
+    bob.pull(&mut alice);
+    let expected = OutboxCounts { failed_count: 2, sealed_count: 1, ..Default::default() };
+    assert_eq!(bob.get_group_summary(group).unwrap().outbox, expected);
 }

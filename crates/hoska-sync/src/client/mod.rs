@@ -258,6 +258,7 @@ impl Client {
             received_bytes: self.received_bytes,
             sent_bytes: self.links.sent_bytes,
             last_error: self.links.last_error.clone(),
+            is_credential_refused: self.links.is_credential_refused,
             ..Connectivity::default()
         }
     }

@@ -38,6 +38,7 @@ pub(super) struct Links {
     pub local_delay: Duration,
     pub sent_bytes: u64,
     pub last_error: Option<String>,
+    pub is_credential_refused: bool,
     links: BTreeMap<ConnectionId, Link>,
     /// The edge, the standby, and then the listeners.
     subscribed: Vec<ConnectionId>,
@@ -68,6 +69,7 @@ impl Links {
             local_delay: Duration::ZERO,
             sent_bytes: 0,
             last_error: None,
+            is_credential_refused: false,
             links: BTreeMap::new(),
             subscribed: Vec::new(),
             probe: None,
@@ -165,11 +167,13 @@ impl Links {
         if let Some(link) = self.links.get_mut(&connection) {
             link.handle_welcome(now);
             self.refusing_relays.clear();
+            self.is_credential_refused = false;
             self.dialer.record_welcome(link.relay, link.get_bounded_round_trip());
         }
     }
 
     pub fn handle_close_frame(&mut self, connection: ConnectionId, refusal: &Refusal, now: Time) {
+        self.is_credential_refused |= *refusal == Refusal::Unauthorized;
         let retry_after_ms = match refusal {
             Refusal::Overloaded { retry_after_ms }
             | Refusal::Full { retry_after_ms }

@@ -1,6 +1,6 @@
 //! Times the routes and commands for read state, urgent marks, compositions and device names.
 
-use hoska::api::compositions::FileDescription;
+use hoska::api::compositions::{EditDestination, FileDescription};
 use hoska::api::read_markers::ReadMarker;
 use hoska_device::model::*;
 
@@ -86,10 +86,14 @@ fn time_compositions(timer: &Timer, fixture: &Fixture) -> Result {
     timer.time("hoska recover-file", |index| {
         fixture.run_command(&format!("recover-file {} -", operation_ids[index]))
     })?;
+    let mut files = Vec::new();
     timer.time("POST /v1/operations/{operation_id}/edit", |index| {
-        Ok(device.edit_operation(operation_ids[index], None)?)
+        let destination =
+            EditDestination { group_id: None, composition_id: Some(index.to_string()) };
+        files.extend(device.move_operation(operation_ids[index], &destination)?.files);
+        Ok(())
     })?;
-    let files = device.get_composition(group_id)?.files;
+    // Each removal empties the oldest composition.
     timer.time("DELETE /v1/groups/{group_id}/composition/files/{file_id}", |index| {
         Ok(device.remove_composition_file(group_id, &files[index].file_id)?)
     })?;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::NoContent;
 use hoska_device::model::{
-    GroupDetails, GroupId, GroupSummary, LeaveOptions, NewGroup, Role, UserId,
+    GroupDetails, GroupId, GroupSummary, LeaveOptions, Membership, NewGroup, Role, UserId,
 };
 use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,9 @@ pub struct NewMembers {
 pub struct AffectedGroups {
     /// The groups.
     pub group_ids: Vec<GroupId>,
+    /// The caller's open groups in which the user is still a member or a dropped user.
+    #[serde(default)]
+    pub remaining_group_ids: Vec<GroupId>,
 }
 
 /// Selects the additions of a user that are cancelled.
@@ -170,5 +173,27 @@ async fn remove_user(
     Path(user_id): Path<UserId>,
 ) -> Result<Json<AffectedGroups>, Error> {
     let group_ids = device.remove_user(user_id).await?;
-    Ok(Json(AffectedGroups { group_ids }))
+    let remaining_group_ids =
+        device.call(move |engine| list_shared_groups(engine, user_id)).await?;
+    Ok(Json(AffectedGroups { group_ids, remaining_group_ids }))
+}
+
+/// Omits the groups that the caller has left, because it does not know their members.
+fn list_shared_groups(
+    engine: &mut Engine,
+    user_id: UserId,
+) -> Result<Vec<GroupId>, hoska_device::Error> {
+    let mut group_ids = Vec::new();
+    for summary in engine.list_groups()? {
+        if summary.is_closed || summary.membership == Membership::Removed {
+            continue;
+        }
+        let GroupDetails { members, dropped_users, .. } = engine.get_group(summary.group_id)?;
+        if members.iter().any(|member| member.user_id == user_id)
+            || dropped_users.iter().any(|user| user.user_id == user_id)
+        {
+            group_ids.push(summary.group_id);
+        }
+    }
+    Ok(group_ids)
 }

@@ -1,61 +1,145 @@
-//! Tells the user of membership states in which messages do not get through.
+//! Tells the user of states in which messages do not get through, or reach the wrong people.
 
 use std::thread;
 use std::time::Duration;
 
+use hoska::Error;
 use hoska::client::Client;
-use hoska_device::model::{GroupSummary, Membership};
+use hoska_device::model::*;
 
 use super::output::{Output, abbreviate_id};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Prints each alert of any group when it begins. It returns if a request fails.
+/// Prints each alert when it begins. It returns if a request fails.
 pub fn watch_alerts(client: &Client, output: Output) {
     let mut previous_alerts = Vec::new();
     while !output.is_json()
-        && let Ok(groups) = client.list_groups()
+        && let Ok(alerts) = client.list_groups().and_then(|groups| list_alerts(client, &groups))
     {
-        let alerts = Vec::from_iter(groups.iter().filter_map(format_alert));
         let new_alerts = alerts.iter().filter(|alert| !previous_alerts.contains(*alert));
-        new_alerts.for_each(|alert| output.print_note(alert));
+        print_alerts(new_alerts, output);
         previous_alerts = alerts;
         thread::sleep(POLL_INTERVAL);
     }
 }
 
-pub fn note_alerts<'a>(groups: impl IntoIterator<Item = &'a GroupSummary>, output: Output) {
-    groups.into_iter().filter_map(format_alert).for_each(|alert| output.print_note(alert));
+/// Prints the alerts of the device and of all its groups.
+pub fn note_alerts(client: &Client, output: Output) -> Result<(), Error> {
+    if !output.is_json() {
+        print_alerts(&list_alerts(client, &client.list_groups()?)?, output);
+    }
+    Ok(())
 }
 
-fn format_alert(group: &GroupSummary) -> Option<String> {
+/// Prints the alerts of the device and of one group.
+pub fn note_group_alerts(
+    client: &Client,
+    group: &GroupSummary,
+    output: Output,
+) -> Result<(), Error> {
+    if !output.is_json() {
+        print_alerts(&list_alerts(client, std::slice::from_ref(group))?, output);
+    }
+    Ok(())
+}
+
+fn print_alerts<'a>(alerts: impl IntoIterator<Item = &'a String>, output: Output) {
+    alerts.into_iter().for_each(|alert| output.print_note(format_args!("WARNING: {alert}")));
+}
+
+fn list_alerts(client: &Client, groups: &[GroupSummary]) -> Result<Vec<String>, Error> {
+    let (identity, connectivity) = (client.get_identity()?, client.get_connectivity()?);
+    let mut alerts = Vec::from_iter(identity.warning);
+    alerts.extend(identity.is_revoked.then(|| {
+        "this device was revoked, so it cannot send or receive. If that was a mistake, run `hoska \
+         init --link` in a new directory and link that, or run `hoska devices reset` here."
+            .to_owned()
+    }));
+    alerts.extend((connectivity.edge.is_none() && connectivity.is_credential_refused).then(|| {
+        "relays REFUSE this device, because its credential is revoked or invalid. Ask the operator \
+         for a new network file, and run `hoska set-network`."
+            .to_owned()
+    }));
+    let open_groups = groups.iter().filter(|group| !group.is_closed);
+    alerts.extend(open_groups.flat_map(list_group_alerts).flatten());
+    Ok(alerts)
+}
+
+fn list_group_alerts(group: &GroupSummary) -> Vec<Option<String>> {
     let (name, id) = (&group.name, abbreviate_id(group.group_id));
-    if group.is_closed {
-        None
-    } else if group.membership == Membership::Dropped {
-        Some(format!(
-            "WARNING: your messages to {name:?} are NOT GOING OUT, and you receive none. Your \
-             membership is suspended until an admin confirms it; they stay queued until then."
-        ))
-    } else if group.needs_upgrade {
-        Some(format!(
-            "WARNING: your messages to {name:?} are NOT GOING OUT, and new ones may wait. The group \
-             needs a later release of Hoska; nothing is lost if you upgrade."
-        ))
-    } else if group.dropped_count > 0 {
-        Some(format!(
-            "WARNING: {name:?} has dropped users, who cannot read or send: {}. See `hoska group show \
-             {id}`, then run `hoska group readmit` or `hoska group remove`.",
-            group.dropped_count
-        ))
-    } else if group.restored_count > 0 {
-        Some(format!(
-            "WARNING: {name:?} has messages or membership changes from a backup or a copy that are \
-             NOT GOING OUT: {}. See `hoska outbox {id}` and `hoska group show {id}`, then repeat or \
-             cancel them.",
-            group.restored_count
-        ))
-    } else {
-        None
+    let GroupSummary { dropped_count, restored_count, .. } = *group;
+    let OutboxCounts { failed_count, failed_change_count, .. } = group.outbox;
+    vec![
+        (group.membership == Membership::Dropped).then(|| {
+            format!(
+                "your messages to {name:?} are NOT GOING OUT, and you receive none. Your \
+                 membership is suspended until an admin confirms it; they stay queued until then."
+            )
+        }),
+        group.needs_upgrade.then(|| {
+            format!(
+                "your messages to {name:?} are NOT GOING OUT, and new ones may wait. The group \
+                 needs a later release of Hoska; nothing is lost if you upgrade."
+            )
+        }),
+        (dropped_count > 0).then(|| {
+            format!(
+                "{name:?} has dropped users, who cannot read or send: {dropped_count}. See `hoska \
+                 group show {id}`, then run `hoska group readmit` or `hoska group remove`."
+            )
+        }),
+        (restored_count > 0).then(|| {
+            format!(
+                "{name:?} has messages or membership changes from a backup or a copy that are NOT \
+                 GOING OUT: {restored_count}. See `hoska outbox {id}` and `hoska group show {id}`, \
+                 then repeat or cancel them."
+            )
+        }),
+        (restored_count == 0 && failed_count > 0).then(|| {
+            format!("messages to {name:?} have FAILED: {failed_count}. See `hoska outbox {id}`.")
+        }),
+        (restored_count == 0 && failed_change_count > 0).then(|| {
+            format!("a change of the members of {name:?} has FAILED. See `hoska group show {id}`.")
+        }),
+    ]
+}
+
+/// Prints what a reader of this group must know, but what does not concern other commands.
+pub fn note_group_remarks(group: &GroupDetails, output: Output) {
+    let (summary, id) = (&group.summary, abbreviate_id(group.summary.group_id));
+    let has_admin = group.members.iter().any(|member| member.role == Role::Admin);
+    let successor_hint = format!("start again with `hoska group create-successor {id}`");
+    let state_remark = match summary.membership {
+        _ if summary.is_closed => None,
+        Membership::Removed if !summary.direct => {
+            Some("You are no longer a member. Only an admin can add you again.".to_owned())
+        }
+        Membership::DevicePending => Some(format!(
+            "This device gets the group's messages when another member connects. If none will, \
+             {successor_hint}."
+        )),
+        Membership::Member if !has_admin && !summary.direct => Some(format!(
+            "The group has no admin, so nobody can change its members until its most senior member \
+             connects. If that will not happen, {successor_hint}."
+        )),
+        _ => None,
+    };
+    state_remark.into_iter().for_each(|remark| output.print_note(remark));
+    if group.missed_count > 0 {
+        output.print_note(format!(
+            "{} of this group's messages expired at the relays before this device had them. \
+             Import another member's export to get them.",
+            group.missed_count
+        ));
+    }
+    for member in group.members.iter().filter(|it| group.members_with_absence.contains(&it.user_id))
+    {
+        output.print_note(format!(
+            "{:?} lacks the messages from the time when that user was dropped. An admin can share \
+             them with `hoska group readmit {id} {}`.",
+            member.name,
+            abbreviate_id(member.user_id)
+        ));
     }
 }

@@ -35,7 +35,7 @@ pub struct DeviceCommand {
     /// Announce this device on the local network, and synchronize directly with those it finds
     #[arg(long)]
     lan_discover: bool,
-    /// The loopback port of the HTTP API [default: a free one]
+    /// The loopback port of the HTTP API [default: the same free one at each start, if possible]
     #[arg(long)]
     port: Option<u16>,
 }
@@ -56,10 +56,13 @@ pub struct RelayCommand {
 impl DeviceCommand {
     pub fn run(self) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        let engine = self.data_directory.open_store()?;
+        let mut engine = self.data_directory.open_store()?;
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
-            let server = Server::bind(self.port.unwrap_or(0)).await?;
+            let server = match self.port {
+                Some(port) => Server::bind(port).await?,
+                None => Server::bind_usual_port(engine.get_identity()?.device_id).await?,
+            };
             let lan = LanOptions {
                 listen_address: self.lan_listen,
                 peer_addresses: self.lan_peer,

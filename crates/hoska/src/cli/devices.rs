@@ -8,6 +8,7 @@ use hoska::client::Client;
 use hoska_device::model::{DeviceId, Identity, LinkedDevice};
 use jiff::tz::TimeZone;
 
+use super::alerts::note_alerts;
 use super::connection::DataDirectory;
 use super::input::read_recovery_key;
 use super::lookup::find_unique;
@@ -82,6 +83,11 @@ impl DevicesCommand {
                 let device_id = find_device(&connection, &device)?;
                 connection.revoke_device(device_id)?;
                 connection.note_pending_upload(output);
+                output.print_note(
+                    "A revocation can miss a group that only the lost device knew. If it was lost \
+                     or stolen, also run `hoska devices reset`.",
+                );
+                note_alerts(&connection, output)?;
                 output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
             }
             Self::Reset { data_directory, keep } => {

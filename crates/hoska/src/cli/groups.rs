@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 
 use clap::{ArgGroup, Args, Subcommand, ValueEnum};
 use hoska::Error;
-use hoska::api::groups::{AffectedGroups, CreatedGroup, GroupList};
+use hoska::api::groups::{CreatedGroup, GroupList};
 use hoska::arguments::parse_name;
 use hoska::client::Client;
 use hoska_device::model::*;
 
-use super::alerts::note_alerts;
+use super::alerts::{note_alerts, note_group_alerts, note_group_remarks};
 use super::connection::{Connection, DataDirectory};
 use super::direct::note_other_direct_groups;
 use super::input::read_recovery_key;
 use super::invitees::{Invitees, Report};
-use super::lookup::{find_conversation, find_group, find_member, find_unique, find_user};
+use super::lookup::{find_conversation, find_group, find_member, find_unique};
 use super::output::{Output, abbreviate_id, format_variant};
+use super::removals::{create_successor, remove_everywhere};
 
 #[derive(Subcommand)]
 pub enum GroupCommand {
@@ -64,7 +65,15 @@ pub enum GroupCommand {
         /// The user's name, user ID or a prefix of the ID
         user: String,
     },
-    /// Remove a user from every group in which this user may
+    /// Replace a group that cannot go on with a new one that has its name and members
+    CreateSuccessor {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// Leave this member out. May be repeated
+        #[arg(long, value_name = "MEMBER")]
+        without: Vec<String>,
+    },
+    /// Remove a user from every group in which this user may; exit with 4 if it stays in any
     RemoveEverywhere {
         #[command(flatten)]
         data_directory: DataDirectory,
@@ -151,10 +160,10 @@ impl GroupCommand {
                 output.print(&Report { result: CreatedGroup { group_id }, selection }, [group_id])
             }
             Self::List(data_directory) => {
-                let list = GroupList { groups: data_directory.connect()?.list_groups()? };
+                let connection = data_directory.connect()?;
+                let list = GroupList { groups: connection.list_groups()? };
                 output.print(&list, list.groups.iter().map(format_group))?;
-                note_alerts(&list.groups, output);
-                Ok(())
+                note_alerts(&connection, output)
             }
             Self::Show(group) => {
                 let (connection, group_id) = group.connect()?;
@@ -172,7 +181,7 @@ impl GroupCommand {
                 }
                 selection.print_notes(output);
                 let group = connection.get_group(group_id)?;
-                note_missed_messages(&group, output);
+                note_group_remarks(&group, output);
                 output.print(&Report { result: &group, selection }, format_details(&group))
             }
             Self::Remove { group, member } => group.apply_change(output, |client, group_id| {
@@ -184,11 +193,11 @@ impl GroupCommand {
                 })
             }
             Self::RemoveEverywhere { data_directory, user } => {
-                let connection = data_directory.connect()?;
-                let user_id = find_user(&connection, &user)?;
-                let groups = AffectedGroups { group_ids: connection.remove_user(user_id)? };
-                connection.note_pending_upload(output);
-                output.print(&groups, [format!("Removed from {} groups", groups.group_ids.len())])
+                remove_everywhere(&data_directory.connect()?, &user, output)
+            }
+            Self::CreateSuccessor { group, without } => {
+                let (connection, group_id) = group.connect()?;
+                create_successor(&connection, group_id, &without, output)
             }
             Self::Readmit { group, users, all } => {
                 group.apply_change(output, |client, group_id| {
@@ -272,10 +281,9 @@ impl GroupArgument {
 
 fn print_group(connection: &Connection, group_id: GroupId, output: Output) -> Result<(), Error> {
     let group = connection.get_group(group_id)?;
-    note_missed_messages(&group, output);
+    note_group_remarks(&group, output);
     output.print(&group, format_details(&group))?;
-    note_alerts([&group.summary], output);
-    Ok(())
+    note_group_alerts(connection, &group.summary, output)
 }
 
 fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
@@ -327,26 +335,6 @@ fn format_queued_change(change: &QueuedChange) -> String {
     format!("  {}  {state}: {}", abbreviate_id(change.user_id), change.name)
 }
 
-pub fn note_missed_messages(group: &GroupDetails, output: Output) {
-    if group.missed_count > 0 {
-        output.print_note(format!(
-            "{} of this group's messages expired at the relays before this device had them. \
-             Import another member's export to get them.",
-            group.missed_count
-        ));
-    }
-    for member in group.members.iter().filter(|it| group.members_with_absence.contains(&it.user_id))
-    {
-        output.print_note(format!(
-            "{:?} lacks the messages from the time when that user was dropped. An admin can share \
-             them with `hoska group readmit {} {}`.",
-            member.name,
-            abbreviate_id(group.summary.group_id),
-            abbreviate_id(member.user_id)
-        ));
-    }
-}
-
 fn format_group(group: &GroupSummary) -> String {
     let kind = match group {
         GroupSummary { membership: Membership::Dropped, .. } => "DROPPED",
@@ -354,11 +342,15 @@ fn format_group(group: &GroupSummary) -> String {
         GroupSummary { direct: true, .. } => "direct",
         _ => "group",
     };
+    let outbox = group.outbox;
     let remarks = [
         (!group.is_member).then(|| group.membership.describe().to_owned()),
         group.is_closed.then(|| "closed".to_owned()),
         group.needs_upgrade.then(|| "NEEDS UPGRADE".to_owned()),
         (group.dropped_count > 0).then(|| format!("{} DROPPED", group.dropped_count)),
+        (outbox.failed_count > 0).then(|| format!("{} FAILED", outbox.failed_count)),
+        (outbox.queued_count > 0).then(|| format!("{} queued", outbox.queued_count)),
+        (outbox.sealed_count > 0).then(|| format!("{} not saved yet", outbox.sealed_count)),
         (group.unread_count > 0).then(|| format!("{} unread", group.unread_count)),
         (group.urgent_count > 0).then(|| format!("{} URGENT", group.urgent_count)),
     ];

@@ -1,10 +1,10 @@
 //! Formats messages for `hoska read` and `hoska follow`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use hoska::client::Client;
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupDetails, GroupId, Location, Message, UserId};
+use hoska_device::model::{DeviceId, GroupDetails, GroupId, Location, Message, UserId};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
@@ -23,7 +23,8 @@ pub struct MessagePrinter<'a> {
 
 struct Names {
     group: String,
-    members: HashSet<UserId>,
+    /// The live devices of each member.
+    members: HashMap<UserId, Vec<DeviceId>>,
 }
 
 #[derive(Serialize)]
@@ -62,7 +63,7 @@ impl<'a> MessagePrinter<'a> {
     fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
         if !self.names.contains_key(&group_id) {
             let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
-            let members = members.into_iter().map(|member| member.user_id).collect();
+            let members = members.into_iter().map(|it| (it.user_id, it.device_ids)).collect();
             self.names.insert(group_id, Names { group: summary.name, members });
         }
         let names = &self.names[&group_id];
@@ -72,9 +73,13 @@ impl<'a> MessagePrinter<'a> {
             abbreviate_id(message.author_user_id),
             message.author_name,
         );
-        if !names.members.contains(&message.author_user_id) {
-            heading += " (former member)";
-        }
+        heading += match names.members.get(&message.author_user_id) {
+            None => " (former member)",
+            Some(device_ids) if !device_ids.contains(&message.author_device_id) => {
+                " (revoked device)"
+            }
+            Some(_) => "",
+        };
         if self.shows_group {
             heading += &format!(" in {}", names.group);
         }

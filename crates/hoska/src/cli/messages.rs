@@ -84,7 +84,7 @@ impl SendCommand {
             Some(path) => send_file(&connection, group_id, message, path, self.keep_metadata)?,
             None => connection.send_message(group_id, &message)?,
         };
-        note_alerts(&connection.list_groups()?, output);
+        note_alerts(&connection, output)?;
         let operation = match self.wait {
             Some(seconds) => {
                 connection.wait_until_saved(operation_id, Duration::from_secs(seconds.into()))?

@@ -22,6 +22,7 @@ mod outbox;
 mod output;
 mod parser;
 mod reading;
+mod removals;
 mod standard_output;
 mod status;
 mod storage;

@@ -10,10 +10,10 @@ use hoska::client::Client;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
-use super::alerts::note_alerts;
+use super::alerts::{note_alerts, note_group_remarks};
 use super::connection::DataDirectory;
 use super::direct::{is_newer, list_conversation_groups, note_other_direct_groups, select_group};
-use super::groups::{GroupArgument, note_missed_messages};
+use super::groups::GroupArgument;
 use super::lookup::find_group;
 use super::message_printer::MessagePrinter;
 use super::output::Output;
@@ -64,13 +64,15 @@ impl ReadCommand {
         let (connection, group_ids) = self.group.connect_conversation()?;
         for &group_id in &group_ids {
             let group = connection.get_group(group_id)?;
-            note_missed_messages(&group, output);
+            note_group_remarks(&group, output);
             if group_ids.len() == 1 {
                 note_other_direct_groups(&connection, &group, output)?;
             }
         }
         let mut printer = MessagePrinter::new(&connection, output);
+        let mut printed_count = 0;
         let mut print_page = |group_id, messages: &[Message]| {
+            printed_count += messages.len();
             printer.print(group_id, messages)?;
             if self.mark_read { mark_page_read(&connection, group_id, messages) } else { Ok(()) }
         };
@@ -92,6 +94,9 @@ impl ReadCommand {
                 print_page(run[0].group_id, &messages)?;
             }
         }
+        if printed_count == 0 && !self.unread && self.limit > 0 {
+            output.print_note("No messages on this device. A new member cannot read earlier ones.");
+        }
         if self.mark_read {
             let counts = group_ids.iter().map(|&id| Ok(connection.count_unread(id, None)?.count));
             let count = counts.sum::<Result<u64, Error>>()?;
@@ -99,7 +104,7 @@ impl ReadCommand {
                 output.print_note(format!("Still unread: {count}. Print them with --unread."));
             }
         }
-        note_alerts(&connection.list_groups()?, output);
+        note_alerts(&connection, output)?;
         note_urgent_marks(&connection, output)
     }
 

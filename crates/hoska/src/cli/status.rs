@@ -75,7 +75,7 @@ impl StatusCommand {
             lines.push("Device:     revoked; it can only read, export and import".into());
         }
         output.print(&StatusReport { status, connectivity }, lines)?;
-        note_alerts(&connection.list_groups()?, output);
+        note_alerts(&connection, output)?;
         note_urgent_marks(&connection, output)
     }
 }
@@ -104,7 +104,10 @@ fn format_connectivity(connectivity: Option<&Connectivity>) -> String {
 }
 
 fn format_relays(connectivity: &Connectivity) -> String {
-    let Some(edge) = connectivity.edge else { return "offline".to_owned() };
+    let Some(edge) = connectivity.edge else {
+        let is_refused = connectivity.is_credential_refused;
+        return if is_refused { "refused by the relays" } else { "offline" }.to_owned();
+    };
     let standby = connectivity.standby.map(|id| abbreviate_id(id).to_string());
     let progress = if connectivity.is_caught_up {
         "caught up".to_owned()

@@ -80,7 +80,7 @@ impl ExportCommand {
         let event_count = destination.write_with(|writer| copy_events(reader, writer))?;
         drop(progress);
         // The drafts of such groups are not in the file.
-        note_alerts(&connection.list_groups()?, output);
+        note_alerts(&connection, output)?;
         let summary = format!("Exported {event_count} events. Continue with --after {sequence}.");
         if destination.is_stdout() {
             output.print_note(summary);

@@ -61,13 +61,22 @@ impl Client {
         Ok(self.0.post::<SentBatch>(&path, request)?.operation_ids)
     }
 
-    /// Cancels a queued or failed send, and appends its content to the composition of its own group
-    /// or of `group_id`.
+    /// Cancels a queued or failed send, and moves its content to the composition of its own group
+    /// or of `group_id`, which must be empty.
     pub fn edit_operation(
         &self,
         operation_id: OperationId,
         group_id: Option<GroupId>,
     ) -> Result<Composition, Error> {
-        self.0.post(&format!("/v1/operations/{operation_id}/edit"), &EditDestination { group_id })
+        self.move_operation(operation_id, &EditDestination { group_id, composition_id: None })
+    }
+
+    /// Like [`Self::edit_operation`], to any empty composition.
+    pub fn move_operation(
+        &self,
+        operation_id: OperationId,
+        destination: &EditDestination,
+    ) -> Result<Composition, Error> {
+        self.0.post(&format!("/v1/operations/{operation_id}/edit"), destination)
     }
 }

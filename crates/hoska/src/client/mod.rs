@@ -134,8 +134,12 @@ impl Client {
 
     /// Removes a user from every group in which the caller may, and returns those groups.
     pub fn remove_user(&self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
-        let response = self.0.delete(&format!("/v1/users/{user_id}/memberships"))?;
-        Ok(parse_response::<AffectedGroups>(response)?.group_ids)
+        Ok(self.remove_user_everywhere(user_id)?.group_ids)
+    }
+
+    /// Like [`Self::remove_user`], and also returns the groups in which the user stays.
+    pub fn remove_user_everywhere(&self, user_id: UserId) -> Result<AffectedGroups, Error> {
+        parse_response(self.0.delete(&format!("/v1/users/{user_id}/memberships"))?)
     }
 
     /// Sends a message.

@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod administration;
+mod alerts;
 mod api;
 mod cascade;
 mod cli;

@@ -95,7 +95,8 @@ fn one_command_removes_a_user_from_a_group_and_from_its_successor() {
     let second_id = created["group_id"].as_str().unwrap().parse().unwrap();
 
     let user_id = bob.get_user_id().to_string();
-    run_json(&alice.data_directory, &["group", "remove-everywhere", &user_id]);
+    run_command(&alice.data_directory, &["group", "remove-everywhere", &user_id])
+        .expect_failure(4, &foreign_id.to_string()[..12]);
     bob.import_from(&alice);
     let names = [first_id, second_id, foreign_id].map(|id| bob.list_member_names(id).join(" "));
     assert_eq!(names, ["alice", "alice", "alice bob"]);

@@ -112,6 +112,9 @@ fn revoked_credential_is_refused_until_it_is_replaced() {
     );
     let store = guest.data_directory.clone();
     run_command(&store, &["send", "Guests", "text", "--wait=0"]).expect_failure(6, "revoked");
+    let status = run_command(&store, &["status"]);
+    assert!(status.stdout.contains("refused by the relays"), "{status:?}");
+    assert!(status.stderr.contains("hoska set-network"), "{status:?}");
 
     run_operator_command(
         &root,

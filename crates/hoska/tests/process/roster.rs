@@ -142,7 +142,9 @@ fn old_roster_readmits_a_removed_person_only_on_request() {
         assert_eq!(outcome.exit_code, Some(0), "{outcome:?}");
         outcome
     };
-    run_command(&admin.data_directory, &["group", "remove-everywhere", "zoe"]).expect_success();
+    // She stays in the direct conversation.
+    run_command(&admin.data_directory, &["group", "remove-everywhere", "zoe"])
+        .expect_failure(4, "still in");
 
     let outcome = run(&["add", "Shelter"]);
     let rows = Vec::from_iter(outcome.stderr.lines());

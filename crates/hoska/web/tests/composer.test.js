@@ -14,6 +14,7 @@ import {
   openConversation,
   openConversationPage,
   sendText,
+  waitForComposerText,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
@@ -94,6 +95,7 @@ testEachScreen("unsent input survives a reload and a restart, and all is sent", 
   await page.reload();
   await waitForCards(page, cards);
   await bao.restart({ isOffline: true });
+  await page.goto("about:blank");
   await page.goto(bao.link);
   await page.getByText("You have an unsent message").waitFor();
   await openConversation(page, "Water");
@@ -287,15 +289,9 @@ testEachScreen("fast typing loses no key, and a second tab shares the input", as
   );
 
   const otherPage = await openConversationPage(fixture, bao);
-  /** @type {(tab: Page, expected: string) => Promise<unknown>} */
-  const waitForText = (tab, expected) =>
-    waitUntil(
-      `the composer has "${expected}"`,
-      async () => (await findComposerInput(tab).inputValue()) === expected,
-    );
-  await waitForText(otherPage, "Unsent");
+  await waitForComposerText(otherPage, "Unsent");
   await clickButton(otherPage, "Send");
-  await waitForText(page, "");
+  await waitForComposerText(page, "");
 });
 
 testEachScreen("pasted cells attach no picture of themselves", async (fixture) => {

@@ -13,34 +13,12 @@ import {
   openConversationPage,
   sendText,
   showConversationList,
+  waitForComposerText,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
 /** @import {Locator, Page} from "playwright-core" */
-/** @import {Operation} from "../public/js/model.js" */
-/** @import {Device} from "./support/processes.js" */
-
-/**
- * @param {Device} device
- * @param {string} groupId
- * @returns {Promise<Operation[]>}
- */
-async function listOperations(device, groupId) {
-  return (await device.call("GET", `groups/${groupId}/operations`)).operations;
-}
-
-/**
- * @param {Device} device
- * @param {string} groupId
- * @param {string} text
- */
-function waitForStoredText(device, groupId, text) {
-  return waitUntil(
-    `the device has "${text}"`,
-    async () => (await device.call("GET", `groups/${groupId}/composition`)).text === text,
-  );
-}
 
 /**
  * Presses `button`, and returns whether another button takes the pointer at the moment that one
@@ -98,9 +76,9 @@ testEachScreen("typing during a send starts a message with the urgency shown", a
     await page.keyboard.press("Control+Enter");
   }
   await releaseSends();
-  await waitUntil("both are queued", async () => (await listOperations(bao, groupId)).length === 2);
+  await waitUntil("both are queued", async () => (await bao.listOperations(groupId)).length === 2);
   assert.deepEqual(
-    (await listOperations(bao, groupId)).map(({ text, urgent }) => [text, urgent]),
+    (await bao.listOperations(groupId)).map(({ text, urgent }) => [text, urgent]),
     [
       ["Send 20 trucks", true],
       ["5 boats too", true],
@@ -113,16 +91,16 @@ testEachScreen("a lost response neither denies a send nor hides the next", async
   const page = await openConversationPage(fixture, bao);
   await loseNextResponse(page, "PUT", "/composition");
   await findComposerInput(page).fill("Y");
-  await waitForStoredText(bao, groupId, "Y");
+  await bao.waitForStoredText(groupId, "Y");
   await findComposerInput(page).fill("Yes");
-  await waitForStoredText(bao, groupId, "Yes");
+  await bao.waitForStoredText(groupId, "Yes");
   await loseNextResponse(page, "POST", "/send");
   await sendText(page, "Yes");
   await page.locator(".composer .error:empty").waitFor({ state: "attached" });
   await findComposerInput(page).fill("Yes");
   await clickButton(page, "Send");
   await findRow(page, "Yes").nth(1).waitFor();
-  assert.equal((await listOperations(bao, groupId)).length, 2);
+  assert.equal((await bao.listOperations(groupId)).length, 2);
 });
 
 testEachScreen(
@@ -132,20 +110,26 @@ testEachScreen(
     const path = `groups/${groupId}/composition`;
     const page = await openConversationPage(fixture, bao);
     await findComposerInput(page).fill("42");
-    await waitForStoredText(bao, groupId, "42");
+    await bao.waitForStoredText(groupId, "42");
     const releaseSaves = await delayRequests(page, "PUT", "/composition");
     await clickButton(page, "Urgent");
     await bao.call("PUT", path, { text: "42 tents" });
     await releaseSaves();
-    await waitUntil("the urgency is stored", async () => (await bao.call("GET", path)).urgent);
-    assert.equal((await bao.call("GET", path)).text, "42 tents");
+    await waitUntil("both versions are stored", async () => {
+      const { compositions } = await bao.call("GET", `${path}s`);
+      return compositions.length === 2 && compositions[1].urgent && compositions[1].text === "42";
+    });
+    const { text, urgent } = await bao.call("GET", path);
+    assert.deepEqual([text, urgent], ["42 tents", false]);
 
+    await clickButton(page, "Open");
+    await waitForComposerText(page, "42 tents");
     const releaseSends = await delayRequests(page, "POST", "/send");
     await clickButton(page, "Send");
     await bao.call("POST", `${path}/send`, { text: "42 tents" });
     await releaseSends();
-    await page.getByRole("alert").getByText("Another window").waitFor();
-    assert.equal((await listOperations(bao, groupId)).length, 1);
+    await page.getByText("Another window").waitFor();
+    assert.equal((await bao.listOperations(groupId)).length, 1);
   },
 );
 
@@ -155,11 +139,11 @@ testEachScreen("text survives a restart on the same port", async (fixture) => {
   await findComposerInput(page).waitFor();
   await bao.stop();
   await findComposerInput(page).fill("North 42");
-  await bao.restart({ isOffline: true, keepsPort: true });
+  await bao.restart({ isOffline: true, port: bao.port });
   await page.getByText("Open the current link").waitFor();
   await page.getByText("North 42").waitFor();
   await page.evaluate((link) => void (location.href = link), await bao.createLink());
-  await waitForStoredText(bao, groupId, "North 42");
+  await bao.waitForStoredText(groupId, "North 42");
   assert.equal(await findComposerInput(page).inputValue(), "North 42");
 });
 
@@ -205,7 +189,7 @@ testEachScreen("a new member does not read an edited draft that preceded it", as
 });
 
 testEachScreen(
-  "two groups of one pair share a composition, and Edit keeps a parent",
+  "two groups of one pair share their compositions, and Edit keeps a parent",
   async (fixture) => {
     const devices = await fixture.startOfflineDevices(["Amina", "Bao"]);
     const sides = [];
@@ -223,13 +207,11 @@ testEachScreen(
     await clickButton(page, "Edit");
     await waitUntil("the composer has the draft", () => findComposerInput(page).inputValue());
     await sendText(page, "Yes");
-    assert.notEqual((await listOperations(user.device, peer.groupId)).at(-1)?.parent ?? null, null);
+    assert.notEqual((await user.device.listOperations(peer.groupId)).at(-1)?.parent ?? null, null);
 
     await user.device.call("PUT", `groups/${peer.groupId}/composition`, { text: "Other tab" });
-    await waitUntil(
-      "the composer has the other group's input",
-      async () => (await findComposerInput(page).inputValue()) === "Other tab",
-    );
+    await clickButton(page, "Open");
+    await waitForComposerText(page, "Other tab");
   },
 );
 
@@ -461,9 +443,9 @@ testEachScreen("messages to an unreachable device stay apart and unchanged", asy
     await page.getByText("Waiting for the device").nth(index).waitFor();
   }
   await gate.evaluate((gate) => void (gate.isOpen = true));
-  await waitUntil("both are queued", async () => (await listOperations(bao, groupId)).length === 2);
+  await waitUntil("both are queued", async () => (await bao.listOperations(groupId)).length === 2);
   assert.deepEqual(
-    (await listOperations(bao, groupId)).map(({ text }) => text),
+    (await bao.listOperations(groupId)).map(({ text }) => text),
     texts,
   );
 });

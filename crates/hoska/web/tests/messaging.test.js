@@ -157,6 +157,7 @@ test("urgent messages, locations, photos and files", async (context) => {
     await input.fill(text);
     await clickButton(sender, "Send");
     await sender.getByRole("alert").getByText("Not sent").waitFor();
+    await clickButton(sender, "Open");
     assert.equal(await input.inputValue(), text);
   });
 });

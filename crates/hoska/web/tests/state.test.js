@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { splitNumbers } from "../public/js/bidi.js";
 import { formatDay, formatError, formatPosition, formatUserName } from "../public/js/format.js";
-import { mergeFields } from "../public/js/state/composition.js";
 import { buildConversations } from "../public/js/state/conversations.js";
 import { WINDOW_RADIUS, mergeHistories, readWindow } from "../public/js/state/history.js";
 import { describeExpired, describeHeld, describeMissed } from "../public/js/state/notices.js";
@@ -164,23 +163,6 @@ test("only long numbers are isolated", () => {
   assert.deepEqual(listNumbers("3 4 5, 10-20, 1000 - 2000\n3000"), []);
   assert.deepEqual(listNumbers("عند N 33.51380 E 36.27650 AB1234567"), []);
   assert.deepEqual(listNumbers("عند 33.5138 36.2765"), []);
-});
-
-test("the user's and the device's edits of a composition both stay", () => {
-  const merge = (/** @type {string[]} */ ...texts) => {
-    const [base, local, stored] = texts.map((text) => ({
-      text,
-      parent: null,
-      urgent: false,
-      location: null,
-      excluded_user_ids: [],
-    }));
-    return mergeFields(base, local, stored).text;
-  };
-  assert.equal(merge("", "typed", "stored"), "stored\ntyped");
-  assert.equal(merge("a", "a", "b"), "b");
-  assert.equal(merge("a", "b", "a"), "b");
-  assert.equal(merge("sent", "next", ""), "next");
 });
 
 test("an error is a sentence without system codes or whole IDs", () => {

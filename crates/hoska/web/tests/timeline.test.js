@@ -167,7 +167,7 @@ testEachScreen("the keyboard alone opens a conversation and replies", async (fix
   for (const key of ["ArrowUp", "ArrowUp", "Tab", "Enter", "a", "Shift+Enter", "b", sendKey]) {
     await page.keyboard.press(key);
   }
-  await page.getByText("Queued").waitFor();
+  await page.getByText("Queued", { exact: true }).waitFor();
   await bao.exportLines();
   await findRow(page, "a b").getByText("Sending").waitFor();
   await findRow(page, "a b").getByText("First").waitFor();

@@ -35,6 +35,15 @@ export function isOutcomeUnknown(error) {
   return codes.some((code) => hasErrorCode(error, code));
 }
 
+/**
+ * Returns whether `error` leaves open what the device has stored. A device that has restarted
+ * refuses the token without looking at the request.
+ * @param {unknown} error
+ */
+export function isUnanswered(error) {
+  return isOutcomeUnknown(error) || hasErrorCode(error, "unauthorized");
+}
+
 export function createTimeoutError() {
   return new ApiError("unresponsive", "Hoska is not responding.");
 }
@@ -71,9 +80,15 @@ export class Api {
     this.#token = token;
   }
 
-  /** @param {string} token That of the device's latest start. */
-  setToken(token) {
-    this.#token = token;
+  /** Returns a value that identifies this start of the device, and does not reveal the token. */
+  async digestToken() {
+    const bytes = new TextEncoder().encode(this.#token);
+    return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
+  }
+
+  async getClientKey() {
+    const { key } = await this.#requestJson("GET", "client-key");
+    return Uint8Array.from(key.match(/../g), (digits) => parseInt(`${digits}`, 16));
   }
 
   /** @returns {Promise<Model.Identity>} */
@@ -142,7 +157,7 @@ export class Api {
   }
 
   /**
-   * @param {{name: string, contacts: string[], direct: boolean}} group
+   * @param {Model.NewGroup} group
    * @returns {Promise<string>} The group's ID.
    */
   async createGroup(group) {
@@ -279,54 +294,68 @@ export class Api {
 
   /**
    * @param {string} groupId
-   * @returns {Promise<Model.StoredComposition>}
+   * @returns {Promise<Model.StoredComposition[]>}
    */
-  getComposition(groupId) {
-    return this.#requestJson("GET", `groups/${groupId}/composition`);
+  async listCompositions(groupId) {
+    return (await this.#requestJson("GET", `groups/${groupId}/compositions`)).compositions;
   }
 
   /**
-   * @param {string} groupId
+   * @param {Model.CompositionAddress} address
+   * @returns {Promise<Model.StoredComposition>}
+   */
+  getComposition(address) {
+    return this.#requestJson("GET", formatCompositionPath(address));
+  }
+
+  /**
+   * @param {Model.CompositionAddress} address
    * @param {Model.CompositionFields} fields
    * @param {string} version It fails with `conflict` unless the device has this one.
    * @returns {Promise<Model.StoredComposition>}
    */
-  saveComposition(groupId, fields, version) {
-    const path = `groups/${groupId}/composition?${formatQuery({ expected_version: version })}`;
+  saveComposition(address, fields, version) {
+    const path = formatCompositionPath(address, "", { expected_version: version });
     return this.#requestJson("PUT", path, fields, { hasTimeout: true });
   }
 
   /**
-   * @param {string} groupId
+   * @param {Model.CompositionAddress} source
+   * @param {string} copyId
+   * @returns {Promise<Model.StoredComposition>}
+   */
+  copyComposition(source, copyId) {
+    const path = formatCompositionPath(source, "/copy");
+    return this.#requestJson("POST", path, { composition_id: copyId }, { hasTimeout: true });
+  }
+
+  /**
+   * @param {Model.CompositionAddress} address
    * @param {File} file
    * @param {boolean} keepsMetadata
    * @returns {Promise<Model.StoredFile>}
    */
-  addCompositionFile(groupId, file, keepsMetadata) {
+  addCompositionFile(address, file, keepsMetadata) {
     const { name, type } = file;
-    const query = formatQuery({
-      name,
-      media_type: type || undefined,
-      keep_metadata: keepsMetadata,
-    });
-    return this.#requestJson("POST", `groups/${groupId}/composition/files?${query}`, file);
+    const query = { name, media_type: type || undefined, keep_metadata: keepsMetadata };
+    return this.#requestJson("POST", formatCompositionPath(address, "/files", query), file);
   }
 
   /**
-   * @param {string} groupId
+   * @param {Model.CompositionAddress} address
    * @param {string} fileId
    */
-  async deleteCompositionFile(groupId, fileId) {
-    const path = `groups/${groupId}/composition/files/${fileId}`;
-    await this.#request("DELETE", `${path}?keep_exclusions=true`);
+  async deleteCompositionFile(address, fileId) {
+    const path = formatCompositionPath(address, `/files/${fileId}`, { keep_exclusions: true });
+    await this.#request("DELETE", path);
   }
 
   /**
-   * @param {string} groupId
+   * @param {Model.CompositionAddress} address
    * @param {Model.CompositionFields & {file_ids: string[], group_id: string, idempotency_key: string, expected_version: string}} request
    */
-  async sendComposition(groupId, request) {
-    const path = `groups/${groupId}/composition/send`;
+  async sendComposition(address, request) {
+    const path = formatCompositionPath(address, "/send");
     await this.#requestJson("POST", path, request, { hasTimeout: true });
   }
 
@@ -357,11 +386,12 @@ export class Api {
 
   /**
    * @param {string} operationId
-   * @param {string} groupId The group whose composition gets the operation's content.
+   * @param {Model.CompositionAddress} address The empty composition that gets its content.
    * @returns {Promise<Model.StoredComposition>}
    */
-  editOperation(operationId, groupId) {
-    return this.#requestJson("POST", `operations/${operationId}/edit`, { group_id: groupId });
+  editOperation(operationId, { groupId, id }) {
+    const body = { group_id: groupId, composition_id: id };
+    return this.#requestJson("POST", `operations/${operationId}/edit`, body);
   }
 
   /** @param {string} operationId */
@@ -536,6 +566,15 @@ function isReadable(file) {
     () => reader.cancel().then(() => true),
     () => false,
   );
+}
+
+/**
+ * @param {Model.CompositionAddress} address
+ * @param {Record<string, unknown>} parameters
+ */
+function formatCompositionPath({ groupId, id }, suffix = "", parameters = {}) {
+  const query = formatQuery({ composition_id: id, ...parameters });
+  return `groups/${groupId}/composition${suffix}?${query}`;
 }
 
 /** @param {Record<string, unknown>} parameters Those that are `undefined` are omitted. */

@@ -1,6 +1,6 @@
 /** @file Turns values into text for people. */
 
-/** @import {Message, Position} from "./model.js" */
+/** @import {Member, Message, Position} from "./model.js" */
 
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const DAY_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
@@ -124,6 +124,28 @@ export function formatUserName(userId, name, members) {
     (member) => member.user_id !== userId && foldName(member.name) === foldName(name),
   );
   return isAmbiguous ? `${abbreviateId(userId)} ${name}` : name;
+}
+
+/**
+ * Names the author of `message`. A wrong clock can leave a message unmarked that followed its
+ * author's exclusion, so the name says if the author or its device is excluded now.
+ * @param {Message} message
+ * @param {Member[]} members
+ */
+export function formatAuthor(message, members) {
+  const name = formatUserName(message.author_user_id, message.author_name, members);
+  if (isFromRevokedDevice(message, members)) return `(revoked device) ${name}`;
+  const isMember = members.some(({ user_id }) => user_id === message.author_user_id);
+  return isMember ? name : `(former member) ${name}`;
+}
+
+/**
+ * @param {Message} message
+ * @param {Member[]} members
+ */
+export function isFromRevokedDevice({ author_user_id, author_device_id }, members) {
+  const member = members.find(({ user_id }) => user_id === author_user_id);
+  return !!member && !member.device_ids.includes(author_device_id);
 }
 
 /** @param {string} name */

@@ -35,19 +35,22 @@ if (firstLink) {
 addEventListener("unhandledrejection", (event) => showError(event.reason));
 
 const store = new Store(new Api(loadToken()));
+const { compositions } = store;
+let isInputPreserved = false;
 // The link of a device that has restarted on the same port differs only in its fragment.
 addEventListener("hashchange", async ({ oldURL }) => {
   const link = readLink();
   if (!link) return;
-  if (!store.hasUnsavedInput) return location.reload();
-  // A reload would discard the input that only this tab has.
-  history.replaceState(null, "", oldURL);
-  await storeToken(link);
-  store.api.setToken(loadToken());
-  store.reload();
+  // The conversation stays open if it may have input to check.
+  history.replaceState(null, "", compositions.listUnconfirmed().length > 0 ? oldURL : "/");
+  await Promise.all([storeToken(link), compositions.journal.write()]);
+  isInputPreserved = !compositions.journal.hasFailed;
+  location.reload();
 });
 addEventListener("beforeunload", (event) => {
-  if (store.hasUnsavedInput || hasProtectedDialog()) event.preventDefault();
+  const isInputAtRisk = !isInputPreserved && !compositions.journal.isTakenOver;
+  const hasUnconfirmedInput = compositions.listUnconfirmed().length > 0;
+  if ((isInputAtRisk && hasUnconfirmedInput) || hasProtectedDialog()) event.preventDefault();
 });
 new App(store, document.body);
 store.start();

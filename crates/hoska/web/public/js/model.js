@@ -26,13 +26,18 @@
  * @property {number} last_sequence
  * @property {number} urgent_count
  * @property {boolean} has_composition
+ * @property {number} queued_count
+ * @property {number} sealed_count
+ * @property {number} failed_count
+ * @property {number} failed_change_count
  */
 
-/** @typedef {{user_id: string, name: string, role: "member" | "admin", contact: string}} Member */
-/** @typedef {Omit<Member, "contact"> & {added_by_user_id: string, added_by_name: string, added_by_device_id: string}} DroppedUser */
+/** @typedef {{user_id: string, name: string, role: "member" | "admin", contact: string, device_ids: string[]}} Member */
+/** @typedef {Omit<Member, "contact" | "device_ids"> & {added_by_user_id: string, added_by_name: string, added_by_device_id: string}} DroppedUser */
 /** @typedef {{user_id: string, name: string, role: Member["role"] | null, is_removal: boolean, error: string | null}} QueuedChange */
 /** @typedef {{name: string, error: string | null}} QueuedRename */
-/** @typedef {{name: string, predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
+/** @typedef {{name: string, contacts: string[], direct: boolean, predecessor?: string}} NewGroup */
+/** @typedef {GroupSummary & {predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */
@@ -48,7 +53,8 @@
  */
 
 /** @typedef {Attachment & {file_id: string}} StoredFile */
-/** @typedef {CompositionFields & {files: StoredFile[], version: string}} StoredComposition */
+/** @typedef {CompositionFields & {composition_id: string, files: StoredFile[], version: string}} StoredComposition */
+/** @typedef {{groupId: string, id: string}} CompositionAddress */
 
 /**
  * @typedef {object} Message
@@ -147,6 +153,7 @@
  * @property {number} sent_bytes
  * @property {string | null} lan_address
  * @property {number} lan_peer_count
+ * @property {boolean} is_credential_refused
  * @property {string | null} last_error
  */
 

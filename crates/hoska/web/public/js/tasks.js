@@ -1,5 +1,8 @@
 /** @file Scheduling of asynchronous work. */
 
+/** A shorter request is not shown as pending, because a note that flashes would move the timeline. */
+export const SLOW_REQUEST_MS = 300;
+
 /**
  * @param {number} milliseconds
  * @returns {Promise<void>}

@@ -258,3 +258,14 @@ export async function delayRequests(page, method, pathPart) {
   );
   return () => gate.evaluate(({ resolve }) => resolve(null));
 }
+
+/**
+ * @param {Page} page
+ * @param {string} expected
+ */
+export function waitForComposerText(page, expected) {
+  return waitUntil(
+    `the composer has "${expected}"`,
+    async () => (await findComposerInput(page).inputValue()) === expected,
+  );
+}

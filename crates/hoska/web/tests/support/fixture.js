@@ -8,7 +8,7 @@ import { IS_FIREFOX, launchBrowser } from "./browsers.js";
 import { Network, TIMEOUT_MS, waitUntil } from "./processes.js";
 
 /** @import {TestContext} from "node:test" */
-/** @import {BrowserContextOptions, Locator, Page} from "playwright-core" */
+/** @import {BrowserContext, BrowserContextOptions, Locator, Page} from "playwright-core" */
 /** @import {Device} from "./processes.js" */
 
 export const LAPTOP = { viewport: { width: 1280, height: 800 } };
@@ -74,6 +74,10 @@ export class Fixture {
     return device;
   }
 
+  issueCredential() {
+    return this.#shared.network.issueCredential();
+  }
+
   /** @param {string[]} names */
   startOfflineDevices(names) {
     return Promise.all(names.map((name) => this.startDevice(name, { isOffline: true })));
@@ -92,7 +96,17 @@ export class Fixture {
    * @param {BrowserContextOptions} options
    */
   async openPage(device, options = this.#screen) {
-    const page = await this.#shared.browser.newPage({ locale: "en-GB", ...options });
+    const context = await this.#shared.browser.newContext({ locale: "en-GB", ...options });
+    return this.openTab(device, context);
+  }
+
+  /**
+   * Opens a tab that shares the storage of the other tabs of `context`.
+   * @param {Device} device
+   * @param {BrowserContext} context
+   */
+  async openTab(device, context) {
+    const page = await context.newPage();
     this.#pages.push(page);
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => {
@@ -130,7 +144,8 @@ export class Fixture {
 
   async #stop() {
     const violations = [...this.#violations];
-    await Promise.all(this.#pages.map((page) => page.context().close()));
+    const contexts = new Set(this.#pages.map((page) => page.context()));
+    await Promise.all([...contexts].map((context) => context.close()));
     await Promise.all(this.#devices.map((device) => device.stop()));
     assert.deepEqual(violations, []);
   }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -43,6 +44,8 @@ class Daemon {
    */
   async start(commandArguments, readyFile, wrapper = []) {
     await this.stop();
+    // A killed process leaves the file behind.
+    await rm(readyFile, { force: true });
     const env = { ...process.env, HOSKA_LOG: "error" };
     const [program, ...rest] = [...wrapper, BINARY, ...commandArguments];
     this.#child = spawn(program, rest, { env, stdio: ["ignore", "ignore", "inherit"] });
@@ -57,10 +60,17 @@ class Daemon {
     return `/proc/${this.#child?.pid}/root${path}`;
   }
 
-  async stop() {
+  pause() {
+    this.#child?.kill("SIGSTOP");
+  }
+
+  /** @param {NodeJS.Signals} signal */
+  async stop(signal = "SIGTERM") {
     const child = this.#child;
     this.#child = null;
-    if (child?.kill()) await once(child, "exit");
+    if (!child?.kill(signal)) return;
+    child.kill("SIGCONT");
+    await once(child, "exit");
   }
 }
 
@@ -80,11 +90,15 @@ export class Device {
     return `${this.url}/#token=${this.token}`;
   }
 
-  /** @param {{isOffline: boolean, keepsPort?: boolean}} options */
-  async restart({ isOffline, keepsPort }) {
+  get port() {
+    return Number(new URL(this.url).port);
+  }
+
+  /** @param {{isOffline: boolean, port?: number}} options */
+  async restart({ isOffline, port }) {
     const commandArguments = ["device", "--data-dir", this.#directory];
     if (isOffline) commandArguments.push("--offline");
-    if (keepsPort) commandArguments.push("--port", new URL(this.url).port);
+    if (port !== undefined) commandArguments.push("--port", `${port}`);
     const endpoint = await this.#daemon.start(commandArguments, join(this.#directory, "api.json"));
     Object.assign(this, endpoint);
   }
@@ -139,8 +153,13 @@ export class Device {
     await assert.rejects(writeFile(fillerPath, Buffer.alloc(16 * 1024 ** 2)), { code: "ENOSPC" });
   }
 
-  stop() {
-    return this.#daemon.stop();
+  pause() {
+    this.#daemon.pause();
+  }
+
+  /** @param {NodeJS.Signals} [signal] */
+  stop(signal) {
+    return this.#daemon.stop(signal);
   }
 
   /**
@@ -199,6 +218,26 @@ export class Device {
    */
   async listMessages(groupId) {
     return (await this.call("GET", `groups/${groupId}/messages`)).messages;
+  }
+
+  /**
+   * @param {string} groupId
+   * @returns {Promise<import("../../public/js/model.js").Operation[]>}
+   */
+  async listOperations(groupId) {
+    return (await this.call("GET", `groups/${groupId}/operations`)).operations;
+  }
+
+  /**
+   * Waits until the oldest composition of a group has `text`.
+   * @param {string} groupId
+   * @param {string} text
+   */
+  waitForStoredText(groupId, text) {
+    return waitUntil(
+      `the device has "${text}"`,
+      async () => (await this.call("GET", `groups/${groupId}/composition`)).text === text,
+    );
   }
 
   /**
@@ -269,20 +308,31 @@ export class Network {
     await rm(this.directory, { recursive: true, force: true });
   }
 
+  /** Issues a credential, and returns its network file and the function that revokes it. */
+  async issueCredential() {
+    const name = `credential-${randomUUID()}`;
+    const networkFile = join(this.directory, `${name}.json`);
+    const runCommand = (/** @type {string[]} */ ...commandArguments) =>
+      promisify(execFile)(BINARY, [
+        "network",
+        ...commandArguments,
+        `--data-dir=${join(this.directory, "relays")}`,
+      ]);
+    await runCommand("issue-credential", "--output", networkFile);
+    const revokeCredential = async () => {
+      await runCommand("revoke-credential", name);
+      await runCommand("publish");
+    };
+    return { networkFile, revokeCredential };
+  }
+
   /** @param {string | null} name Null for a device that waits to be linked. */
-  async startDevice(name, { isOffline = false } = {}) {
+  async startDevice(name, { isOffline = false, networkFile = this.#networkFile } = {}) {
     const directory = join(this.directory, `device-${this.#devices.length}`);
     const device = new Device(directory);
     this.#devices.push(device);
     const mode = name === null ? "--link" : `--name=${name}`;
-    const commandArguments = [
-      "init",
-      "--data-dir",
-      directory,
-      "--network",
-      this.#networkFile,
-      mode,
-    ];
+    const commandArguments = ["init", "--data-dir", directory, "--network", networkFile, mode];
     const { stdout } = await promisify(execFile)(BINARY, [...commandArguments, "--json"]);
     device.recoveryKey = JSON.parse(stdout).recovery_key ?? "";
     await device.restart({ isOffline });

@@ -150,7 +150,9 @@ function confirmRevocation(store, device) {
     await store.api.revokeDevice(device.device_id);
     await store.reload();
   };
-  const text = "It keeps the messages that it has, and cannot read new ones. This is permanent.";
+  const text =
+    "It keeps the messages that it has, and cannot read new ones. This is permanent. A revocation " +
+    "can miss a group that only that device knew, so after a loss or theft, also use Reset devices.";
   openFormDialog(
     { title: "Revoke the device?", submitLabel: "Revoke", isDestructive: true, submit },
     createBox("list-row", ...describeDevice(device)),

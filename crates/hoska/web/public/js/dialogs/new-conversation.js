@@ -5,6 +5,7 @@ import { createField } from "../views/widgets.js";
 import { ContactPicker } from "./contact-picker.js";
 import { openFormDialog } from "./dialog.js";
 
+/** @import {NewGroup} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
 /** Shown only after the other user has left. */
@@ -38,9 +39,9 @@ export function openDirectConversation(store, contact) {
 
 /**
  * @param {Store} store
- * @param {{name: string, contacts: string[], direct: boolean}} group
+ * @param {NewGroup} group
  */
-async function createAndOpen(store, group) {
+export async function createAndOpen(store, group) {
   const groupId = await store.api.createGroup(group);
   await store.reload();
   location.hash = groupId;

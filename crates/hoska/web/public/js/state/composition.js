@@ -1,10 +1,13 @@
-/** @file The unsent input of one conversation, which the device stores. */
+/**
+ * @file One unsent message, which the device stores under its own ID. Its content is never combined
+ * with other content: if another client has changed the stored version too, this one gets a new ID.
+ */
 
-import { hasErrorCode, isOutcomeUnknown } from "../api.js";
+import { hasErrorCode, isOutcomeUnknown, isUnanswered } from "../api.js";
 import { reducePhoto } from "../files.js";
-import { formatError, formatPosition, formatSize } from "../format.js";
+import { formatError, formatSize } from "../format.js";
 import { MAX_ATTACHMENT_SIZE } from "../model.js";
-import { TaskQueue, coalesceRuns, sleep } from "../tasks.js";
+import { TaskQueue, coalesceRuns } from "../tasks.js";
 
 /** @import {Api} from "../api.js" */
 /** @import {CompositionFields, StoredComposition, StoredFile} from "../model.js" */
@@ -16,13 +19,25 @@ import { TaskQueue, coalesceRuns, sleep } from "../tasks.js";
  */
 
 /**
- * Input that has left the text field, and that the device has not confirmed.
- * @typedef {object} PendingSend
- * @property {string} key Its idempotency key.
- * @property {CompositionFields} fields
- * @property {Set<string>} fileKeys The IDs of its files and the keys of its uploads.
- * @property {boolean} isSlow Whether it has lasted long enough to be shown.
+ * A press of Send that the device has not answered. `memberIds` are the members at that moment.
+ * @typedef {{key: string, memberIds: string[]}} PendingSend
  */
+
+/**
+ * What another tab needs in order to continue a composition.
+ * @typedef {object} CompositionState
+ * @property {string} groupId
+ * @property {string} id
+ * @property {CompositionFields} fields What the user sees.
+ * @property {CompositionFields} storedFields What the device has, as far as this tab knows.
+ * @property {string} storedVersion
+ * @property {CompositionFields | null} unconfirmedFields A save whose response has not arrived.
+ * @property {string | null} sourceId The composition of which this one is to become a copy.
+ * @property {StoredFile[]} files
+ * @property {PendingSend | null} pendingSend
+ */
+
+/** @typedef {CompositionState & {uploadNames: string[]}} CompositionSnapshot */
 
 /** @type {CompositionFields} */
 const EMPTY_FIELDS = {
@@ -32,47 +47,31 @@ const EMPTY_FIELDS = {
   location: null,
   excluded_user_ids: [],
 };
-/** A shorter send is not shown, because a card that flashes would move the timeline. */
-const SLOW_SEND_MS = 300;
-const RETRY_INTERVAL_MS = 1000;
-const CONFLICT_TEXT = "Another window has changed or sent this input. Check it and the messages.";
+const FAILED_UPLOAD_TEXT = "Remove the file that could not be attached";
 
 export class Composition {
-  /** What the user sees. */
-  fields = EMPTY_FIELDS;
-  /** @type {PendingSend[]} */
-  pendingSends = [];
-  /** @type {StoredFile[]} */
-  #files = [];
+  /** Why the latest send was refused. The next edit or send clears it. */
+  refusal = "";
+  /** Why the device lacks the latest edit. */
+  saveError = "";
+
+  /** @type {CompositionState} */
+  #state;
   /** @type {Upload[]} */
-  #uploads = [];
+  #uploads;
   /**
    * The files that the user chose in this tab, by file ID. The stored copy of a photo differs.
    * @type {Map<string, File>}
    */
   #originals = new Map();
-  /** Why the latest send or save failed. */
-  error = "";
-  onChange = () => {};
-
-  #api;
-  #groupId;
-  /** What the device has, as far as this tab knows. */
-  #storedFields = EMPTY_FIELDS;
-  #storedVersion = "";
-  /**
-   * A save whose response was lost. It is repeated, so that it is not taken for another window's.
-   * @type {CompositionFields | null}
-   */
-  #unconfirmedFields = null;
-  #saveError = "";
-  #pendingRestoreCount = 0;
   /**
    * The files and uploads whose removal is in progress.
    * @type {Set<string>}
    */
   #removedKeys = new Set();
-  /** A send waits for the files that were attached before it, and leaves the later ones. */
+  #api;
+  #onChange;
+  /** A send waits for the files that were attached or removed before it. */
   #queue = new TaskQueue();
 
   /** Stores the user's edits, or else reads those of other clients. */
@@ -80,50 +79,97 @@ export class Composition {
 
   /**
    * @param {Api} api
-   * @param {string} groupId
+   * @param {Partial<CompositionSnapshot> & {groupId: string}} snapshot
+   * @param {() => void} onChange
    */
-  constructor(api, groupId) {
+  constructor(api, { uploadNames = [], ...state }, onChange) {
     this.#api = api;
-    this.#groupId = groupId;
+    this.#onChange = onChange;
+    this.#state = {
+      id: crypto.randomUUID(),
+      fields: EMPTY_FIELDS,
+      storedFields: EMPTY_FIELDS,
+      storedVersion: "",
+      unconfirmedFields: null,
+      sourceId: null,
+      files: [],
+      pendingSend: null,
+      ...state,
+    };
+    this.#uploads = uploadNames.map((name) => ({
+      key: crypto.randomUUID(),
+      file: new File([], name),
+      error: "Only an earlier tab had this file. Attach it again.",
+      unconfirmedName: name,
+    }));
+  }
+
+  get id() {
+    return this.#state.id;
+  }
+
+  get groupId() {
+    return this.#state.groupId;
+  }
+
+  get fields() {
+    return this.#state.fields;
+  }
+
+  get pendingSend() {
+    return this.#state.pendingSend;
   }
 
   get files() {
-    return this.#files.filter(({ file_id }) => !this.#isLeaving(file_id));
+    return this.#state.files.filter(({ file_id }) => !this.#removedKeys.has(file_id));
   }
 
   get uploads() {
-    return this.#uploads.filter(({ key }) => !this.#isLeaving(key));
+    return this.#uploads.filter(({ key }) => !this.#removedKeys.has(key));
   }
 
-  get isEmpty() {
-    return !hasContent(this.fields) && this.files.length + this.uploads.length === 0;
-  }
-
-  get hasUnsavedInput() {
-    return (
-      !isEqual(this.fields, this.#storedFields) ||
-      this.#unconfirmedFields !== null ||
-      this.#uploads.length + this.pendingSends.length > 0
-    );
+  get hasContent() {
+    const { text, location } = this.fields;
+    return !!text.trim() || !!location || this.files.length + this.uploads.length > 0;
   }
 
   /** Whether the user has entered anything, if only a parent or the urgency. */
   get isInUse() {
-    return this.hasUnsavedInput || !this.isEmpty || !isEqual(this.fields, EMPTY_FIELDS);
+    return this.hasContent || !isEqual(this.fields, EMPTY_FIELDS);
   }
 
-  /** Lists the texts that this tab may have the only copy of. */
-  listUnsavedTexts() {
-    const all = [...this.pendingSends.map(({ fields }) => fields), this.fields];
-    return this.hasUnsavedInput ? all.map(({ text }) => text).filter(Boolean) : [];
+  /** Whether the device has yet to confirm any part of it. */
+  get isUnconfirmed() {
+    return this.#hasUnsavedFields() || this.#uploads.length > 0 || !!this.pendingSend;
+  }
+
+  /** @returns {CompositionSnapshot} */
+  toSnapshot() {
+    const uploadNames = this.uploads.map(({ file }) => file.name);
+    return { ...this.#state, files: this.files, uploadNames };
+  }
+
+  /** @param {StoredComposition | undefined} stored What the device has listed under this ID. */
+  differsFrom(stored) {
+    const listIds = (/** @type {StoredFile[]} */ files) => files.map((it) => it.file_id).sort();
+    return (
+      this.#state.storedVersion !== (stored?.version ?? "") ||
+      !isEqual(listIds(this.#state.files), listIds(stored?.files ?? []))
+    );
   }
 
   /** @param {Partial<CompositionFields>} changes */
   edit(changes) {
-    this.fields = { ...this.fields, ...changes };
-    if (this.error !== this.#saveError) this.error = "";
-    this.onChange();
+    this.#state.fields = { ...this.fields, ...changes };
+    this.refusal = "";
+    this.#onChange();
     this.synchronize();
+  }
+
+  async discard() {
+    const keys = [...this.files.map((it) => it.file_id), ...this.uploads.map((it) => it.key)];
+    await Promise.all(keys.map((key) => this.removeFile(key)));
+    this.edit(EMPTY_FIELDS);
   }
 
   /** @param {File} file */
@@ -131,19 +177,18 @@ export class Composition {
     /** @type {Upload} */
     const upload = { key: crypto.randomUUID(), file };
     this.#uploads.push(upload);
-    this.onChange();
+    this.#onChange();
     return this.#queue.run(async () => {
       let sentFile = file;
       try {
         sentFile = (await reducePhoto(file)) ?? file;
-        const fileId = await this.#storeFile(sentFile, file, false);
-        this.pendingSends.find(({ fileKeys }) => fileKeys.has(upload.key))?.fileKeys.add(fileId);
+        await this.#storeFile(sentFile, file, false);
         this.#uploads = this.#uploads.filter((other) => other !== upload);
       } catch (error) {
         upload.error = formatError(error);
         if (isOutcomeUnknown(error)) upload.unconfirmedName = sentFile.name;
       }
-      this.onChange();
+      this.#onChange();
     });
   }
 
@@ -156,7 +201,7 @@ export class Composition {
     const file = this.#originals.get(key) ?? upload?.file;
     // The browser knows no media type for some formats that the device refuses, such as raw photos.
     const isOffered = upload?.error || /^(image|video)\//.test(file?.type ?? "");
-    return file && isOffered && file.size <= MAX_ATTACHMENT_SIZE ? file : null;
+    return file?.size && isOffered && file.size <= MAX_ATTACHMENT_SIZE ? file : null;
   }
 
   /**
@@ -169,8 +214,9 @@ export class Composition {
     return this.#queue.run(async () => {
       await this.#storeFile(original, original, keepsMetadata);
       // The first file has the caption, so the original takes the position of its copy.
-      const index = this.#files.findIndex(({ file_id }) => file_id === key);
-      if (index >= 0) this.#files.splice(index, 0, ...this.#files.splice(-1));
+      const { files } = this.#state;
+      const index = files.findIndex(({ file_id }) => file_id === key);
+      if (index >= 0) files.splice(index, 0, ...files.splice(-1));
       await this.#deleteFile(key);
     });
   }
@@ -179,214 +225,188 @@ export class Composition {
   async removeFile(key) {
     // A send that follows at once must not take the file.
     this.#removedKeys.add(key);
-    this.onChange();
+    this.#onChange();
     try {
       await this.#queue.run(() => this.#deleteFile(key));
+    } catch (error) {
+      if (this.pendingSend) this.#state.files = this.files;
+      throw error;
     } finally {
       this.#removedKeys.delete(key);
-      this.onChange();
+      this.#onChange();
     }
   }
 
   /**
-   * Takes a queued or failed send back, with its file, location, parent and urgency.
-   * @param {string} operationId
+   * Freezes the content for a send. It returns false if that would certainly be refused.
+   * @param {string[]} memberIds
    */
-  async restoreOperation(operationId) {
-    this.#pendingRestoreCount += 1;
-    try {
-      await this.#queue.run(async () => {
-        await this.#saveFields();
-        this.#adopt(await this.#api.editOperation(operationId, this.#groupId));
-      });
-    } finally {
-      this.#pendingRestoreCount -= 1;
-    }
-  }
-
-  /**
-   * Sends the current input, and returns whether the device has stored it. The input leaves the
-   * composer at once, so later keystrokes start a new message. It returns if the device refuses it.
-   * @param {(parent: string | null) => Promise<string>} findDestination Returns the group's ID.
-   */
-  async send(findDestination) {
-    // The device is about to append a draft to the input.
-    if (this.isEmpty || this.#pendingRestoreCount > 0) return false;
-    const keys = [...this.files.map(({ file_id }) => file_id), ...this.uploads.map((it) => it.key)];
-    /** @type {PendingSend} */
-    const pending = {
-      key: crypto.randomUUID(),
-      fields: this.fields,
-      fileKeys: new Set(keys),
-      isSlow: false,
-    };
-    this.pendingSends.push(pending);
-    this.fields = EMPTY_FIELDS;
-    this.error = "";
-    this.onChange();
-    const timer = setTimeout(() => {
-      pending.isSlow = true;
-      this.onChange();
-    }, SLOW_SEND_MS);
-    try {
-      return await this.#queue.run(() => this.#runSend(pending, findDestination));
-    } finally {
-      clearTimeout(timer);
-      this.onChange();
-      this.synchronize();
-    }
-  }
-
-  /** @param {string} key A file ID or the key of an upload. */
-  #isLeaving(key) {
-    return (
-      this.#removedKeys.has(key) || this.pendingSends.some(({ fileKeys }) => fileKeys.has(key))
-    );
-  }
-
-  /**
-   * @param {PendingSend} pending
-   * @param {(parent: string | null) => Promise<string>} findDestination
-   */
-  async #runSend(pending, findDestination) {
-    // The refusal of an earlier send has returned this one to the composer.
-    if (!this.pendingSends.includes(pending)) return false;
-    const { key, fields, fileKeys } = pending;
-    try {
-      if (this.#uploads.some((upload) => fileKeys.has(upload.key))) {
-        throw new Error("Remove the file that could not be attached");
-      }
-      await this.#repeatUntilSaved();
-      await this.#repeatUntilAnswered({
-        ...fields,
-        text: fields.text.trim() ? fields.text : "",
-        file_ids: this.#files.map(({ file_id }) => file_id).filter((id) => fileKeys.has(id)),
-        group_id: await findDestination(fields.parent),
-        idempotency_key: key,
-        expected_version: this.#storedVersion,
-      });
-    } catch (error) {
-      // Later sends return too, because they must not overtake this one.
-      const returned = this.pendingSends.splice(0).map((send) => send.fields);
-      this.fields = [...returned, this.fields].reduce(joinFields);
-      const cause = hasErrorCode(error, "conflict") ? CONFLICT_TEXT : formatError(error);
-      this.error = `Not sent. ${cause}`;
+  beginSend(memberIds) {
+    if (this.uploads.some(({ error }) => error)) {
+      this.refuseSend(FAILED_UPLOAD_TEXT);
       return false;
     }
-    this.pendingSends.shift();
-    this.error = this.#storedVersion = "";
-    this.#storedFields = EMPTY_FIELDS;
-    this.#setFiles(this.#files.filter(({ file_id }) => !fileKeys.has(file_id)));
+    this.#state.pendingSend = { key: crypto.randomUUID(), memberIds };
+    this.refusal = "";
     return true;
   }
 
-  /** A send waits for an unreachable device, because returned text would join the next keys. */
-  async #repeatUntilSaved() {
-    for (;;) {
-      try {
-        return await this.#confirmSave();
-      } catch (error) {
-        if (!isOutcomeUnknown(error)) throw error;
-        await sleep(RETRY_INTERVAL_MS);
+  /**
+   * Makes one request for the pending send, which the device answers equally each time.
+   * @param {string} destinationId The group to send to.
+   * @param {string[]} joinerIds The users who were not members when the user pressed Send.
+   */
+  requestSend(destinationId, joinerIds) {
+    return this.#queue.run(async () => {
+      const state = this.#state;
+      if (this.uploads.length > 0) throw new Error(FAILED_UPLOAD_TEXT);
+      await this.#completeCopy();
+      for (;;) {
+        const { text, excluded_user_ids } = this.fields;
+        try {
+          return await this.#api.sendComposition(this, {
+            ...this.fields,
+            text: text.trim() ? text : "",
+            excluded_user_ids: [...excluded_user_ids, ...joinerIds],
+            file_ids: this.files.map(({ file_id }) => file_id),
+            group_id: destinationId,
+            idempotency_key: state.pendingSend?.key ?? "",
+            expected_version: state.storedVersion,
+          });
+        } catch (error) {
+          if (!hasErrorCode(error, "conflict")) throw error;
+          if (this.#resolveConflict(await this.#api.getComposition(this))) continue;
+          const message = "Another window has changed or sent it. Check the messages.";
+          throw new Error(message, { cause: error });
+        }
       }
-    }
+    });
+  }
+
+  /** @param {unknown} cause */
+  refuseSend(cause) {
+    this.#state.pendingSend = null;
+    this.refusal = formatError(cause);
+    this.#onChange();
+    this.synchronize();
   }
 
   /**
-   * Only the device's answer to the same idempotency key tells whether a lost request has arrived.
-   * @param {Parameters<Api["sendComposition"]>[1]} request
+   * Takes the device's version, unless the user has changed or sent this one.
+   * @param {StoredComposition} stored
    */
-  async #repeatUntilAnswered(request) {
-    for (let isRepetition = false; ; isRepetition = true) {
-      try {
-        return await this.#api.sendComposition(this.#groupId, request);
-      } catch (error) {
-        // A device that has restarted refuses the token before it looks at the key.
-        const isUnanswered = isRepetition && hasErrorCode(error, "unauthorized");
-        if (!isOutcomeUnknown(error) && !isUnanswered) throw error;
-        this.error = `Not confirmed; it may have been sent. This tab keeps trying. ${formatError(error)}`;
-        this.onChange();
-        await sleep(RETRY_INTERVAL_MS);
-      }
+  adopt(stored) {
+    if (this.pendingSend || this.#hasUnsavedFields()) return;
+    this.#setStoredFields(stored);
+    this.#state.fields = this.#state.storedFields;
+    const known = this.#state.files.map(({ file_id }) => file_id);
+    for (const { file_id, name } of stored.files) {
+      const upload = this.#uploads.find(({ unconfirmedName }) => unconfirmedName === name);
+      if (!upload || known.includes(file_id)) continue;
+      this.#uploads = this.#uploads.filter((other) => other !== upload);
+      this.#originals.set(file_id, upload.file);
     }
+    const ids = [...known, ...stored.files.map(({ file_id }) => file_id)];
+    this.#setFiles(
+      stored.files.toSorted((a, b) => ids.indexOf(a.file_id) - ids.indexOf(b.file_id)),
+    );
+  }
+
+  #hasUnsavedFields() {
+    const { fields, storedFields, unconfirmedFields, sourceId } = this.#state;
+    return !isEqual(fields, storedFields) || unconfirmedFields !== null || sourceId !== null;
   }
 
   async #synchronize() {
-    // The device keeps the input of a pending send until it has stored the message.
-    if (this.pendingSends.length > 0) return;
+    // After a send whose response was lost, a save would store the sent content again.
+    if (this.pendingSend) return;
     try {
-      if (isEqual(this.fields, this.#storedFields)) await this.#readStored();
-      await this.#saveFields();
-      if (this.error === this.#saveError) this.error = "";
+      if (!this.#hasUnsavedFields()) this.adopt(await this.#api.getComposition(this));
+      while (!this.pendingSend && this.#hasUnsavedFields()) await this.#saveFields();
+      this.saveError = "";
     } catch (error) {
-      if (isEqual(this.fields, this.#storedFields)) return;
-      const isOnlyError = !this.error || this.error === this.#saveError;
-      this.#saveError = `Only this tab has your text. ${formatError(error)}`;
-      if (isOnlyError) this.error = this.#saveError;
+      this.saveError = this.#hasUnsavedFields() ? formatError(error) : "";
     }
-    this.onChange();
+    this.#onChange();
   }
 
-  async #readStored() {
-    await this.#confirmSave();
-    const stored = await this.#api.getComposition(this.#groupId);
-    // A send that began meanwhile must meet the version that its user saw.
-    if (this.pendingSends.length === 0) this.#adopt(stored);
-  }
-
-  /** Stores the user's edits, merged with those of other clients. */
+  /** A save whose response was lost is repeated first, so that at most one is in doubt. */
   async #saveFields() {
-    await this.#confirmSave();
-    while (this.pendingSends.length === 0 && !isEqual(this.fields, this.#storedFields)) {
-      this.#unconfirmedFields = this.fields;
-      if (await this.#confirmSave()) return;
-      await this.#readStored();
-    }
-  }
-
-  /** Sends the unconfirmed save, and returns false if another client has changed the composition. */
-  async #confirmSave() {
-    const fields = this.#unconfirmedFields;
-    if (!fields) return true;
+    const state = this.#state;
+    await this.#completeCopy();
+    const fields = (state.unconfirmedFields ??= state.fields);
+    this.#onChange();
     try {
-      const stored = await this.#api.saveComposition(this.#groupId, fields, this.#storedVersion);
-      this.#storedFields = fields;
-      this.#storedVersion = stored.version;
-      this.#unconfirmedFields = null;
-      return true;
+      const { version } = await this.#api.saveComposition(this, fields, state.storedVersion);
+      this.#setStoredFields({ ...fields, version });
     } catch (error) {
-      if (isOutcomeUnknown(error) || hasErrorCode(error, "unauthorized")) throw error;
-      this.#unconfirmedFields = null;
-      if (hasErrorCode(error, "conflict")) return false;
+      if (hasErrorCode(error, "conflict")) {
+        this.#resolveConflict(await this.#api.getComposition(this));
+        return;
+      }
+      if (!isUnanswered(error)) state.unconfirmedFields = null;
       throw error;
     }
   }
 
   /**
-   * Takes the device's state, and keeps what the user has changed since the last one.
+   * Returns true if `stored` has content that this tab knows. Otherwise another client has changed
+   * it, and this tab's content continues as a separate composition.
    * @param {StoredComposition} stored
    */
-  #adopt({ files, version, text, parent, urgent, location, excluded_user_ids }) {
-    const storedFields = { text, parent, urgent, location, excluded_user_ids };
-    this.fields = mergeFields(this.#storedFields, this.fields, storedFields);
-    this.#storedFields = storedFields;
-    this.#storedVersion = version;
-    for (const { file_id, name } of files) {
-      const upload = this.#uploads.find(({ unconfirmedName }) => unconfirmedName === name);
-      if (!upload || this.#files.some((known) => known.file_id === file_id)) continue;
-      this.#uploads = this.#uploads.filter((other) => other !== upload);
-      this.#originals.set(file_id, upload.file);
+  #resolveConflict(stored) {
+    const state = this.#state;
+    const known = [state.storedFields, state.unconfirmedFields].find(
+      (fields) => fields && hasEqualContent(fields, stored),
+    );
+    if (known) {
+      this.#addExclusions(stored, known);
+      this.#setStoredFields(stored);
+    } else if (this.isInUse) {
+      Object.assign(state, { sourceId: state.id, id: crypto.randomUUID() });
+      this.#setStoredFields({ ...EMPTY_FIELDS, version: "" });
+    } else {
+      this.#setStoredFields(stored);
+      state.fields = state.storedFields;
     }
-    const ids = [...this.#files, ...files].map(({ file_id }) => file_id);
-    this.#setFiles(files.toSorted((a, b) => ids.indexOf(a.file_id) - ids.indexOf(b.file_id)));
+    return !!known;
+  }
+
+  /** The copy has the files, and keeps an edited draft from the users who are added later. */
+  async #completeCopy() {
+    const state = this.#state;
+    if (state.sourceId === null) return;
+    const source = { groupId: state.groupId, id: state.sourceId };
+    const copy = await this.#api.copyComposition(source, state.id);
+    state.sourceId = null;
+    this.#addExclusions(copy, EMPTY_FIELDS);
+    this.#setStoredFields(copy);
+    this.#setFiles(copy.files);
+  }
+
+  /**
+   * The device itself extends `excluded_user_ids` when a user is added during an edit.
+   * @param {CompositionFields} stored
+   * @param {CompositionFields} known
+   */
+  #addExclusions(stored, known) {
+    const addedIds = stored.excluded_user_ids.filter((id) => !known.excluded_user_ids.includes(id));
+    const excluded_user_ids = [...new Set([...this.fields.excluded_user_ids, ...addedIds])];
+    this.#state.fields = { ...this.fields, excluded_user_ids };
+  }
+
+  /** @param {CompositionFields & {version: string}} stored */
+  #setStoredFields({ text, parent, urgent, location, excluded_user_ids, version }) {
+    const storedFields = { text, parent, urgent, location, excluded_user_ids };
+    Object.assign(this.#state, { storedFields, storedVersion: version, unconfirmedFields: null });
   }
 
   /** @param {StoredFile[]} files */
   #setFiles(files) {
-    this.#files = files;
+    this.#state.files = files;
     const isStored = (/** @type {string} */ id) => files.some(({ file_id }) => file_id === id);
     this.#originals = new Map([...this.#originals].filter(([fileId]) => isStored(fileId)));
-    this.onChange();
+    this.#onChange();
   }
 
   /**
@@ -399,26 +419,35 @@ export class Composition {
       const [size, limit] = [file.size, MAX_ATTACHMENT_SIZE].map(formatSize);
       throw new Error(`The file has ${size}. The limit is ${limit}.`);
     }
-    const stored = await this.#api.addCompositionFile(this.#groupId, file, keepsMetadata);
+    await this.#completeCopy();
+    const stored = await this.#api.addCompositionFile(this, file, keepsMetadata);
     this.#originals.set(stored.file_id, original);
-    this.#files = [...this.#files, stored];
-    return stored.file_id;
+    this.#state.files = [...this.#state.files, stored];
   }
 
   /** @param {string} key */
   async #deleteFile(key) {
-    if (this.#files.some(({ file_id }) => file_id === key)) {
-      await this.#api.deleteCompositionFile(this.#groupId, key);
+    if (this.#state.files.some(({ file_id }) => file_id === key)) {
+      await this.#api.deleteCompositionFile(this, key);
     }
     this.#uploads = this.#uploads.filter((upload) => upload.key !== key);
-    if (this.error !== this.#saveError) this.error = "";
-    this.#setFiles(this.#files.filter(({ file_id }) => file_id !== key));
+    this.refusal = "";
+    this.#setFiles(this.#state.files.filter(({ file_id }) => file_id !== key));
   }
 }
 
+/**
+ * @param {CompositionFields} first
+ * @param {CompositionFields} second
+ */
+function hasEqualContent(first, second) {
+  return isEqual(listContent(first), listContent(second));
+}
+
 /** @param {CompositionFields} fields */
-function hasContent({ text, location }) {
-  return !!text.trim() || !!location;
+function listContent({ text, parent, urgent, location }) {
+  const { latitude, longitude, accuracy_meters } = location ?? {};
+  return [text, parent, urgent, latitude, longitude, accuracy_meters];
 }
 
 /**
@@ -427,45 +456,4 @@ function hasContent({ text, location }) {
  */
 function isEqual(first, second) {
   return JSON.stringify(first) === JSON.stringify(second);
-}
-
-/**
- * Joins two inputs into one. A second location becomes text, because a message has at most one.
- * @param {CompositionFields} first
- * @param {CompositionFields} second
- * @returns {CompositionFields}
- */
-function joinFields(first, second) {
-  const position = first.location && second.location && formatPosition(second.location);
-  return {
-    text: [first.text, second.text, position].filter(Boolean).join("\n"),
-    parent: first.parent ?? second.parent,
-    urgent: first.urgent || second.urgent,
-    location: first.location ?? second.location,
-    excluded_user_ids: [...new Set([...first.excluded_user_ids, ...second.excluded_user_ids])],
-  };
-}
-
-/**
- * Merges the user's and the device's changes to `base`. If both changed the text, both texts stay.
- * @param {CompositionFields} base
- * @param {CompositionFields} local
- * @param {CompositionFields} stored
- * @returns {CompositionFields}
- */
-export function mergeFields(base, local, stored) {
-  /** @type {<Name extends keyof CompositionFields>(name: Name) => CompositionFields[Name]} */
-  const pickValue = (name) => (isEqual(local[name], base[name]) ? stored : local)[name];
-  let text = local.text;
-  if (stored.text !== base.text && stored.text !== local.text) {
-    const typed = text.startsWith(base.text) ? text.slice(base.text.length) : text;
-    text = [stored.text, typed].filter(Boolean).join("\n");
-  }
-  return {
-    text,
-    parent: pickValue("parent"),
-    urgent: pickValue("urgent"),
-    location: pickValue("location"),
-    excluded_user_ids: pickValue("excluded_user_ids"),
-  };
 }

@@ -8,7 +8,7 @@ import { formatCount, formatError } from "../format.js";
 
 /**
  * @typedef {object} Notice
- * @property {"connection" | "expired" | "missed" | "identity" | "imports" | "transfer" | "storage" | Missing["reason"]} key
+ * @property {"connection" | "expired" | "missed" | "identity" | "admin" | "imports" | "transfer" | "storage" | Missing["reason"]} key
  * @property {"good" | "busy" | "warning" | "danger"} tone
  * @property {string} title
  * @property {string} detail
@@ -30,7 +30,7 @@ const HELD_TEXTS = {
 export const MEMBERSHIP_TEXTS = {
   removed: [
     "You are no longer a member",
-    "You keep these messages, and cannot read or send new ones.",
+    "You keep these messages. To read or send new ones, an admin must add you again.",
   ],
   dropped: [
     "Your membership is suspended",
@@ -44,7 +44,7 @@ export const MEMBERSHIP_TEXTS = {
   ],
   device_pending: [
     "This device has not joined yet",
-    "It joins when it has synchronized with another member.",
+    "It joins when another member connects. If none will, start a successor group.",
   ],
 };
 
@@ -60,13 +60,43 @@ export function findSendRefusal({ membership, isClosed, isAbandoned }) {
 }
 
 /**
- * @param {Pick<Store, "failure" | "health" | "isRevoked">} store
+ * Says where the input is that the device has not confirmed. It is empty if there is none.
+ * @param {Store["compositions"]} compositions
+ */
+export function describeUnconfirmedInput(compositions) {
+  const count = compositions.listUnconfirmed().length;
+  if (count === 0) return "";
+  const remedy = compositions.journal.hasFailed
+    ? "Only this tab has the text, so copy it."
+    : `Open the new link in this browser. If its port is not ${location.port}, copy the text.`;
+  return `The device has not confirmed ${formatCount(count, "message")}. ${remedy}`;
+}
+
+/**
+ * Explains why a conversation shows no message. It never claims that the group has none.
+ * @param {Pick<Store, "health">} store
+ * @param {Conversation} conversation
+ */
+export function describeEmptyConversation({ health }, { groups }) {
+  const isHeld = health?.missing.some((it) =>
+    groups.some((group) => group.group_id === it.group_id),
+  );
+  const isComplete =
+    !!health?.connectivity.is_caught_up &&
+    health.status.pending === 0 &&
+    !isHeld &&
+    groups.every((group) => group.is_member && group.missed_count === 0);
+  return isComplete ? "No messages since you joined" : "No messages on this device";
+}
+
+/**
+ * @param {Pick<Store, "failure" | "health" | "isRevoked" | "compositions">} store
  * @returns {Notice}
  */
-export function describeConnection({ failure, health, isRevoked }) {
+export function describeConnection({ failure, health, isRevoked, compositions }) {
   const key = "connection";
   if (failure?.code === "unreachable") {
-    const detail = "Start it again and open its new link. Nothing that you sent is lost.";
+    const detail = `Start it again. ${describeUnconfirmedInput(compositions) || "Then open its new link."}`;
     return { key, tone: "danger", title: "Hoska is not running", detail };
   }
   if (failure?.code === "unresponsive") {
@@ -77,13 +107,19 @@ export function describeConnection({ failure, health, isRevoked }) {
     return { key, tone: "danger", title: "The device has failed", detail: failure?.message ?? "" };
   }
   if (isRevoked) {
-    const detail = "It keeps its messages, and cannot read or send new ones.";
+    const detail =
+      "It keeps its messages, and cannot read or send new ones. If that was a mistake, link a new device, or use Reset devices here.";
     return { key, tone: "danger", title: "This device was revoked", detail };
   }
   const { edge, is_caught_up, backlog_remaining, backlog_downloaded, lan_peer_count } =
     health.connectivity;
   const { pending } = health.status;
   const unsaved = health.status.unsaved + health.status.unsaved_imports;
+  if (!edge && health.connectivity.is_credential_refused) {
+    const detail =
+      "Its credential is revoked or invalid. Ask the operator for a new network file, and run hoska set-network.";
+    return { key, tone: "danger", title: "Relays refuse this device", detail };
+  }
   if (!edge && lan_peer_count > 0) {
     const detail = `Syncing with ${formatCount(lan_peer_count, "device")} nearby. No relay is in reach.`;
     return { key, tone: "warning", title: "Local network only", detail };
@@ -214,4 +250,14 @@ export function describeImportReport({ accepted, duplicate, invalid, is_verified
 export function describeIdentity(identity) {
   const detail = identity?.warning;
   return detail ? [{ key: "identity", tone: "danger", title: "Check your devices", detail }] : [];
+}
+
+/**
+ * @param {Conversation} conversation
+ * @returns {Notice[]}
+ */
+export function describeMissingAdmin({ members, canSend, isDirect }) {
+  if (!canSend || isDirect || members.some(({ role }) => role === "admin")) return [];
+  const detail = "Nobody can change its members until its most senior member connects.";
+  return [{ key: "admin", tone: "warning", title: "This group has no admin", detail }];
 }

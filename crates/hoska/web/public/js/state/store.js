@@ -1,8 +1,8 @@
 /** @file The state of the device as a whole, kept current from the feed and by polling. */
 
-import { ApiError, MAX_MISSING_COUNT, createTimeoutError } from "../api.js";
+import { ApiError, MAX_MISSING_COUNT, createTimeoutError, hasErrorCode } from "../api.js";
 import { coalesceRuns, mapConcurrently, sleep } from "../tasks.js";
-import { Composition } from "./composition.js";
+import { Compositions } from "./compositions.js";
 import { buildConversations } from "./conversations.js";
 
 /** @import {Api} from "../api.js" */
@@ -51,11 +51,6 @@ export class Store {
    * @type {Set<string | null>}
    */
   #staleGroupIds = new Set();
-  /**
-   * By group ID. They outlive their views, so that input survives a failure to store it.
-   * @type {Map<string, Composition>}
-   */
-  #compositions = new Map();
   #isFollowingFeed = false;
   /** The device scans for `count`, so it is read only when `key` changes. */
   #expired = { key: "", count: 0 };
@@ -68,6 +63,7 @@ export class Store {
   /** @param {Api} api */
   constructor(api) {
     this.api = api;
+    this.compositions = new Compositions(this);
   }
 
   get ownUserId() {
@@ -76,14 +72,6 @@ export class Store {
 
   get isRevoked() {
     return !!this.identity?.is_revoked;
-  }
-
-  get hasUnsavedInput() {
-    return [...this.#compositions.values()].some((composition) => composition.hasUnsavedInput);
-  }
-
-  listUnsavedTexts() {
-    return [...this.#compositions.values()].flatMap((it) => it.listUnsavedTexts());
   }
 
   start() {
@@ -99,14 +87,20 @@ export class Store {
     );
   }
 
-  /** @param {Conversation} conversation */
-  getComposition({ id, groups }) {
-    const isInUse = (/** @type {Group} */ group) => this.#compositions.get(group.group_id)?.isInUse;
-    const groupId =
-      (groups.find(isInUse) ?? groups.find((it) => it.has_composition))?.group_id ?? id;
-    const composition = this.#compositions.get(groupId) ?? new Composition(this.api, groupId);
-    this.#compositions.set(groupId, composition);
-    return composition;
+  /**
+   * Returns a message of any group of `conversation`, or null if the user cannot read it.
+   * @param {Conversation} conversation
+   * @param {string} eventId
+   */
+  async findMessage({ groups }, eventId) {
+    for (const { group_id } of groups) {
+      try {
+        return await this.api.getMessage(group_id, eventId);
+      } catch (error) {
+        if (!hasErrorCode(error, "not_found")) throw error;
+      }
+    }
+    return null;
   }
 
   /**
@@ -158,10 +152,8 @@ export class Store {
       if (roots.length === MAX_MISSING_COUNT) missing.push(...describeUnlisted(status, roots));
       const expiredCount = await this.#countExpired(status);
       this.health = { connectivity, status, missing, expiredCount };
+      if (this.identity) await this.compositions.resume(this.identity.device_id);
       this.failure = null;
-      for (const composition of this.#compositions.values()) {
-        if (composition.hasUnsavedInput) composition.synchronize();
-      }
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
       this.failure = error;

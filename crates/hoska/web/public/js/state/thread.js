@@ -31,6 +31,11 @@ export class Thread {
    */
   drafts = [];
   /**
+   * The operations whose cancellation or edit the device has not answered.
+   * @type {Set<string>}
+   */
+  withdrawnIds = new Set();
+  /**
    * The message in the middle of the viewport, or null while the user follows the newest. The view
    * sets it.
    * @type {MessageReference | null}
@@ -129,21 +134,6 @@ export class Thread {
       if (!loaded) this.#loadParent(eventId);
     }
     return this.#parents.get(eventId);
-  }
-
-  /**
-   * Returns a message of any group of the conversation, or null if the user cannot read it.
-   * @param {string} eventId
-   */
-  async findMessage(eventId) {
-    for (const { group_id } of this.conversation.groups) {
-      try {
-        return await this.#store.api.getMessage(group_id, eventId);
-      } catch (error) {
-        if (!hasErrorCode(error, "not_found")) throw error;
-      }
-    }
-    return null;
   }
 
   /**
@@ -264,7 +254,7 @@ export class Thread {
   /** @param {string} eventId */
   async #loadParent(eventId) {
     try {
-      this.#parents.set(eventId, await this.findMessage(eventId));
+      this.#parents.set(eventId, await this.#store.findMessage(this.conversation, eventId));
     } catch (error) {
       // The next refresh requests it again.
       this.#parents.delete(eventId);

@@ -4,6 +4,7 @@ import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { openOwnContactDialog } from "../dialogs/account.js";
 import { closeUnprotectedDialogs } from "../dialogs/dialog.js";
 import { createBox, createElement, createParagraph } from "../dom.js";
+import { describeUnconfirmedInput } from "../state/notices.js";
 import { ConversationView } from "./conversation.js";
 import { suspendClicks } from "./double-clicks.js";
 import { MembershipBar } from "./membership-bar.js";
@@ -83,10 +84,15 @@ export class App {
     if (failure?.code === "unauthorized") {
       const command = createElement("code", {}, "hoska web --data-dir DIRECTORY");
       const text = "Every start of the device has a new link. This command prints it:";
-      this.#showScreen("expired", () => {
-        const texts = this.#store.listUnsavedTexts().map(createParagraph);
-        const hint = "Only this tab may have the text below. Open the link here to keep it.";
-        const heading = texts.length > 0 && createElement("p", { className: "error" }, hint);
+      const { compositions } = this.#store;
+      const { isTakenOver } = compositions.journal;
+      const hint = isTakenOver
+        ? "Another tab has taken over the text below. Check it there."
+        : describeUnconfirmedInput(compositions);
+      this.#showScreen(`expired ${hint}`, () => {
+        const texts = compositions.listUnconfirmed().map((it) => createParagraph(it.fields.text));
+        const className = isTakenOver ? "" : "error";
+        const heading = texts.length > 0 && createElement("p", { className }, hint);
         return [createPanel("Open the current link", text, command, heading, ...texts)];
       });
     } else if (!identity) {

@@ -5,10 +5,13 @@ import { openOriginalPhotoDialog } from "../dialogs/original-photo.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { chooseFiles } from "../files.js";
 import { formatAccuracy, formatPosition, formatSize, summarizeMessage } from "../format.js";
+import { coalesceRuns } from "../tasks.js";
 import { createIcon } from "./icons.js";
+import { OtherCompositions } from "./other-compositions.js";
 import { createButton, createIconButton, createLines } from "./widgets.js";
 
 /** @import {Message, Operation} from "../model.js" */
+/** @import {Composition} from "../state/composition.js" */
 /** @import {Store} from "../state/store.js" */
 /** @import {Thread} from "../state/thread.js" */
 /** @import {IconName} from "./icons.js" */
@@ -31,21 +34,22 @@ const HAS_KEYBOARD = matchMedia("(pointer: fine)");
 export class Composer {
   #store;
   #thread;
-  #composition;
+  #compositions;
+  #isClosed = false;
   #onSend;
   #input = createElement("textarea", { rows: 1, ariaLabel: "Message", dir: "auto" });
   #extraList = createBox("composer-extras");
   #extras = new KeyedList(this.#extraList, (/** @type {Extra} */ extra) =>
     this.#renderExtra(extra),
   );
-  #pendingList = createBox("composer-pending");
-  #pendingRows = new KeyedList(this.#pendingList, renderPendingSend);
+  #others = new OtherCompositions((composition) => this.#open(composition));
   #error = createElement("div", { className: "error", role: "alert" });
   #urgentButton = createIconButton("alert", "Urgent", () => {
     this.#composition.edit({ urgent: !this.#composition.fields.urgent });
     this.focus();
   });
   #sendButton = createIconButton("send", "Send", () => this.#send());
+  #refresh = coalesceRuns(() => this.#compositions.refresh(this.#conversation), 0);
 
   /**
    * @param {Store} store
@@ -56,7 +60,7 @@ export class Composer {
     this.#store = store;
     this.#thread = thread;
     this.#onSend = onSend;
-    this.#composition = store.getComposition(thread.conversation);
+    this.#compositions = store.compositions;
 
     this.#input.oninput = () => this.#composition.edit({ text: this.#input.value });
     this.#input.onkeydown = (event) => this.#handleKey(event);
@@ -70,14 +74,17 @@ export class Composer {
     this.#sendButton.classList.add("send-button");
     // Moving the focus would close the on-screen keyboard after every message.
     this.#sendButton.onmousedown = (event) => event.preventDefault();
-    const attachFiles = async () => this.attachFiles(await chooseFiles({ multiple: true }));
-    const attachLocation = () =>
-      openLocationDialog(
-        store,
-        thread.conversation.id,
-        this.#composition.fields.location,
-        (location) => this.#composition.edit({ location }),
+    // A dialog can outlast the conversation, so it keeps the composition for which it was opened.
+    const attachFiles = async () => {
+      const composition = this.#composition;
+      this.attachFiles(await chooseFiles({ multiple: true }), composition);
+    };
+    const attachLocation = () => {
+      const composition = this.#composition;
+      openLocationDialog(store, thread.conversation.id, composition.fields.location, (location) =>
+        composition.edit({ location }),
       );
+    };
     const controls = createBox(
       "composer-controls",
       createIconButton("attach", "Attach photos or files", attachFiles),
@@ -85,26 +92,54 @@ export class Composer {
       createBox("composer-input", this.#input, this.#urgentButton),
       this.#sendButton,
     );
-    this.element = createBox("composer", this.#error, this.#pendingList, this.#extraList, controls);
+    const children = [this.#others.element, this.#error, this.#extraList, controls];
+    this.element = createBox("composer", ...children);
     store.changeListeners.add(this.#handleStoreChange);
-    this.#handleStoreChange();
+    this.#compositions.changeListeners.add(this.update);
+    this.#openLatest();
+    this.#refresh().then(() => this.#openLatest());
   }
 
-  /** A direct conversation has a composition in each of its groups, and shows the one in use. */
+  /** The thread's copy of it is older while the thread reads its messages. */
+  get #conversation() {
+    const { conversation } = this.#thread;
+    return this.#store.findConversation(conversation.id) ?? conversation;
+  }
+
+  get #composition() {
+    return this.#compositions.current ?? this.#compositions.open(this.#conversation);
+  }
+
+  /**
+   * Only an opening conversation shows a stored composition unasked. Later, the user's next keys
+   * could be meant for another message.
+   */
+  #openLatest() {
+    if (this.#isClosed || this.#composition.isInUse) return;
+    const compositions = this.#compositions.list(this.#conversation);
+    const latest = compositions.findLast(({ pendingSend, refusal }) => !pendingSend && !refusal);
+    if (latest) this.#compositions.open(this.#conversation, latest);
+    this.update();
+  }
+
+  /** @param {Composition} composition */
+  #open(composition) {
+    if (this.#isClosed) return;
+    this.#compositions.open(this.#conversation, composition);
+    this.update();
+    this.focus();
+  }
+
   #handleStoreChange = () => {
-    const conversation = this.#store.findConversation(this.#thread.conversation.id);
-    if (conversation && !this.#composition.isInUse) {
-      this.#composition.onChange = () => {};
-      this.#composition = this.#store.getComposition(conversation);
-    }
-    this.#composition.onChange = () => this.update();
-    this.#composition.synchronize();
+    if (!this.#store.failure) this.#refresh();
     this.update();
   };
 
   close() {
+    this.#isClosed = true;
+    this.#compositions.current = null;
     this.#store.changeListeners.delete(this.#handleStoreChange);
-    this.#composition.onChange = () => {};
+    this.#compositions.changeListeners.delete(this.update);
   }
 
   focus() {
@@ -119,39 +154,40 @@ export class Composer {
   }
 
   /** @param {File[]} files */
-  attachFiles(files) {
+  attachFiles(files, composition = this.#composition) {
     if (files.length === 0) return;
-    files.forEach((file) => this.#composition.attachFile(file));
+    files.forEach((file) => composition.attachFile(file));
     this.focus();
   }
 
   /** @param {Operation} operation */
   async restoreOperation({ operation_id }) {
-    await this.#composition.restoreOperation(operation_id);
-    this.focus();
+    this.#open(await this.#compositions.restoreOperation(operation_id, this.#conversation));
   }
 
-  update() {
-    const { fields, isEmpty, isInUse, hasUnsavedInput, pendingSends } = this.#composition;
-    const { failure } = this.#store;
-    const error =
-      this.#composition.error ||
-      (failure && hasUnsavedInput ? `Only this tab has your text. ${failure.message}` : "");
+  update = () => {
+    if (this.#isClosed) return;
+    const composition = this.#composition;
+    const { fields, hasContent, refusal } = composition;
+    const all = this.#compositions.list(this.#conversation);
+    const failure = composition.isUnconfirmed && this.#store.failure;
+    const saveError = composition.saveError || (failure ? failure.message : "");
+    const error = refusal
+      ? `Not sent. ${refusal}`
+      : saveError && `Only this tab has your text. ${saveError}`;
     const { canSend } = this.#thread.conversation;
     // A former member can still copy its input, and must clear it to delete the conversation.
-    this.element.hidden = !canSend && !isInUse;
+    this.element.hidden = !canSend && all.length === 0;
     if (this.#input.value !== fields.text) this.#input.value = fields.text;
     this.#input.placeholder = fields.urgent ? "Urgent message" : "Message";
     this.#fitInput();
     this.#urgentButton.ariaPressed = String(fields.urgent);
     this.element.classList.toggle("is-urgent", fields.urgent);
-    this.#sendButton.disabled = isEmpty || !canSend;
+    this.#sendButton.disabled = !hasContent || !canSend;
     if (this.#error.textContent !== error) this.#error.textContent = error;
     this.#extras.update(this.#listExtras());
-    this.#pendingRows.update(
-      pendingSends.flatMap(({ key, fields, isSlow }) => (isSlow ? { key, text: fields.text } : [])),
-    );
-  }
+    this.#others.update(all.filter((other) => other !== composition));
+  };
 
   /** The composer keeps its height meanwhile, because a change would scroll the timeline. */
   #fitInput() {
@@ -201,13 +237,15 @@ export class Composer {
 
   /** @param {Extra} extra */
   #renderExtra({ key, icon, noun, title, detail, isFailed, isPending }) {
-    const composition = this.#composition;
     const remove = () => {
-      if (key === "order") return composition.edit({ excluded_user_ids: [] });
+      // Equal cards of two compositions share their element.
+      const current = this.#composition;
+      if (key === "order") return current.edit({ excluded_user_ids: [] });
       return key === "parent" || key === "location"
-        ? composition.edit({ [key]: null })
-        : composition.removeFile(key);
+        ? current.edit({ [key]: null })
+        : current.removeFile(key);
     };
+    const composition = this.#composition;
     const original = composition.findOriginalPhoto(key);
     const chooseOriginal = (/** @type {File} */ photo) =>
       openOriginalPhotoDialog(this.#store, this.#thread.conversation.id, photo, (keepsMetadata) =>
@@ -238,17 +276,8 @@ export class Composer {
 
   async #send() {
     if (this.#sendButton.disabled) return;
-    const findDestination = async (/** @type {string | null} */ parent) =>
-      (parent && (await this.#thread.findMessage(parent))?.group_id) ||
-      this.#thread.conversation.id;
-    if (!(await this.#composition.send(findDestination))) return;
+    if (!(await this.#compositions.send(this.#composition, this.#conversation))) return;
     this.#onSend();
     await this.#store.reload();
   }
-}
-
-/** @param {{key: string, text: string}} send */
-function renderPendingSend({ text }) {
-  const lines = createLines("Waiting for the device", text && createText("", text));
-  return createBox("card", createIcon("clock"), lines);
 }

@@ -1,6 +1,6 @@
 /** @file The open conversation: its header, notices, timeline and composer. */
 
-import { hasErrorCode } from "../api.js";
+import { hasErrorCode, isUnanswered } from "../api.js";
 import { openDialog } from "../dialogs/dialog.js";
 import { openMembersDialog } from "../dialogs/members.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
@@ -9,6 +9,7 @@ import {
   confirmFileDeletion,
   openStorageDialog,
 } from "../dialogs/storage.js";
+import { createSuccessorButton } from "../dialogs/successor.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { saveFile } from "../files.js";
 import { abbreviateId, formatCount } from "../format.js";
@@ -16,11 +17,14 @@ import {
   MEMBERSHIP_TEXTS,
   describeConnection,
   describeHeld,
+  describeIdentity,
   describeMissed,
+  describeMissingAdmin,
   describeStorage,
   findSendRefusal,
 } from "../state/notices.js";
 import { Thread } from "../state/thread.js";
+import { SLOW_REQUEST_MS } from "../tasks.js";
 import { Downloads } from "./attachment.js";
 import { Composer } from "./composer.js";
 import { createIcon } from "./icons.js";
@@ -34,7 +38,7 @@ import {
   createNotice,
 } from "./widgets.js";
 
-/** @import {MessageReference} from "../model.js" */
+/** @import {MessageReference, Operation} from "../model.js" */
 /** @import {Conversation} from "../state/conversations.js" */
 /** @import {Notice} from "../state/notices.js" */
 /** @import {Store} from "../state/store.js" */
@@ -73,9 +77,10 @@ export class ConversationView {
       deleteDownload: (message) =>
         confirmFileDeletion(store, message, () => this.#downloads.forget(message)),
       dismissUrgentMark: (message) => store.dismissUrgentMark(message),
-      discard: ({ operation_id }) =>
-        this.#withdrawOperation(store.api.discardOperation(operation_id)),
-      edit: (operation) => this.#withdrawOperation(this.#composer.restoreOperation(operation)),
+      discard: (operation) =>
+        this.#withdrawOperation(operation, store.api.discardOperation(operation.operation_id)),
+      edit: (operation) =>
+        this.#withdrawOperation(operation, this.#composer.restoreOperation(operation)),
       saveFile: async ({ operation_id, attachment }) =>
         saveFile(await store.api.readOperationFile(operation_id), attachment?.name ?? ""),
     });
@@ -87,6 +92,8 @@ export class ConversationView {
       const element = createNotice(notice);
       if (notice.key === "storage")
         element.append(createButton("Free space", () => openStorageDialog(store)));
+      if (notice.key === "admin")
+        element.append(createSuccessorButton(store, this.#thread.conversation.id));
       return element;
     });
     const membershipNote = createBox("");
@@ -110,6 +117,7 @@ export class ConversationView {
       membershipNote,
     );
     store.changeListeners.add(this.#updateFrame);
+    store.compositions.changeListeners.add(this.#updateFrame);
     this.#updateFrame();
   }
 
@@ -129,6 +137,7 @@ export class ConversationView {
 
   close() {
     this.#store.changeListeners.delete(this.#updateFrame);
+    this.#store.compositions.changeListeners.delete(this.#updateFrame);
     this.#composer.close();
     this.#thread.close();
     this.#timeline.close();
@@ -157,9 +166,11 @@ export class ConversationView {
     const isRoutine =
       ["good", "busy"].includes(connection.tone) && connection.progress === undefined;
     const gaps = [
+      ...describeIdentity(this.#store.identity),
       ...describeStorage(this.#store.health),
       ...describeHeld(missing),
       ...describeMissed(groups),
+      ...describeMissingAdmin(this.#thread.conversation),
     ];
     this.#notices.update(isRoutine ? gaps : [connection, ...gaps]);
     const refusal = findSendRefusal(this.#thread.conversation);
@@ -175,20 +186,39 @@ export class ConversationView {
       createIcon("lock"),
       createLines(...MEMBERSHIP_TEXTS[key]),
       key === "removed" && createButton("Delete", deleteConversation),
+      key === "device_pending" && createSuccessorButton(this.#store, this.#thread.conversation.id),
     );
   }
 
   /**
    * Cancels or edits a queued send, which the device may seal at any moment.
+   * @param {Operation} operation
    * @param {Promise<void>} request
    */
-  async #withdrawOperation(request) {
+  async #withdrawOperation({ operation_id, state }, request) {
+    const timer = setTimeout(() => {
+      this.#thread.withdrawnIds.add(operation_id);
+      this.#timeline.update();
+    }, SLOW_REQUEST_MS);
     try {
       await request;
     } catch (error) {
-      if (!hasErrorCode(error, "not_permitted")) throw error;
-      const text = "It was sent before your request arrived. Send a correction.";
-      openDialog("The message has left", createElement("p", {}, text));
+      if (hasErrorCode(error, "not_permitted")) {
+        const text = "It was sent before your request arrived. Send a correction.";
+        openDialog("The message has left", createElement("p", {}, text));
+      } else if (state === "queued" && isUnanswered(error)) {
+        const text =
+          "Hoska has not confirmed your request. It sends a queued message as soon as it runs " +
+          "and has a connection. To prevent that, run this command before you start it again:";
+        const command = `hoska cancel --data-dir DIRECTORY ${operation_id}`;
+        const children = [createElement("p", {}, text), createElement("code", {}, command)];
+        openDialog("The message can still go out", ...children);
+      } else {
+        throw error;
+      }
+    } finally {
+      clearTimeout(timer);
+      if (this.#thread.withdrawnIds.delete(operation_id)) this.#timeline.update();
     }
     await this.#store.reload();
   }

@@ -12,6 +12,12 @@ import { createButton, createLines } from "./widgets.js";
 /** @typedef {{key: keyof typeof ALERTS, groupId: string, name: string, otherCount: number}} AlertRow */
 
 const ALERTS = {
+  refused: {
+    isRaised: (/** @type {GroupSummary} */ group, /** @type {Store} */ store) =>
+      store.compositions.hasRefusedSend(group.group_id),
+    title: "A message was not sent in ",
+    detail: "Open the conversation to send it again or discard it.",
+  },
   dropped: {
     isRaised: (/** @type {GroupSummary} */ group) => group.membership === "dropped",
     title: "Your messages are not going out in ",
@@ -32,6 +38,12 @@ const ALERTS = {
     title: "Messages or member changes from a backup are not going out in ",
     detail: "Check its messages and members, then repeat or discard them.",
   },
+  failedChange: {
+    isRaised: (/** @type {GroupSummary} */ group) =>
+      group.failed_change_count > 0 && group.restored_count === 0,
+    title: "A change of members has failed in ",
+    detail: "Check the members, then repeat or discard it.",
+  },
 };
 
 export class MembershipBar {
@@ -49,7 +61,7 @@ export class MembershipBar {
     const keys = /** @type {AlertRow["key"][]} */ (Object.keys(ALERTS));
     const rows = keys.flatMap((key) => {
       const [first, ...others] = this.#store.conversations.flatMap(({ groups, title }) => {
-        const group = groups.find((it) => !it.is_closed && ALERTS[key].isRaised(it));
+        const group = groups.find((it) => !it.is_closed && ALERTS[key].isRaised(it, this.#store));
         return group ? { groupId: group.group_id, name: title } : [];
       });
       return first ? { key, ...first, otherCount: others.length } : [];
@@ -66,7 +78,7 @@ export class MembershipBar {
       createText("", name),
       otherCount > 0 && ` and ${formatCount(otherCount, "other conversation")}`,
     );
-    const needsDecision = key === "readmission" || key === "restored";
+    const needsDecision = ["readmission", "restored", "failedChange"].includes(key);
     return createBox(
       `notice tone-${needsDecision ? "warning" : "danger"}`,
       createIcon("alert"),

@@ -187,7 +187,7 @@ function renderState(state) {
  * @param {DraftRow} row
  * @param {RowActions} actions
  */
-function renderDraft({ operation, quotation, canEdit }, actions) {
+function renderDraft({ operation, quotation, canEdit, isWithdrawing }, actions) {
   const { state, text, error, parent, urgent, location, attachment } = operation;
   const isFailed = state === "failed";
   const bubble = createBox(
@@ -199,6 +199,9 @@ function renderDraft({ operation, quotation, canEdit }, actions) {
     text && createParagraph(text),
     isFailed && createBox("error", formatError(error ?? "cannot be sent")),
     !isFailed && error && createBox("error", `Not going out. ${formatError(error)}`),
+    !isFailed &&
+      isWithdrawing &&
+      createBox("error", "The device has not answered. It can still go out."),
     createBox("footer", renderState(state)),
     createBox(
       "actions",
@@ -220,12 +223,15 @@ function renderDraft({ operation, quotation, canEdit }, actions) {
  */
 function renderCollapsed({ messages }, actions) {
   const names = [...new Set(messages.map(({ author_name }) => author_name))].join(", ");
+  const urgentCount = messages.filter(({ urgent }) => urgent).length;
   const text = createElement(
     "span",
     {},
     `${formatCount(messages.length, "message")} from `,
     createText("", names),
     " may have been sent after removal",
+    urgentCount > 0 && ` (${urgentCount.toLocaleString()} urgent)`,
+    ". This can change when an admin connects.",
   );
   const button = createButton("Show", () => actions.expand(messages), { className: "link-button" });
   return createRow(createBox("remark", createIcon("lock"), text, button));

@@ -1,6 +1,12 @@
 /** @file Describes each row of a timeline as a plain value, from which message.js renders it. */
 
-import { formatDay, formatUserName, isSameDay, summarizeMessage } from "../format.js";
+import {
+  formatAuthor,
+  formatDay,
+  isFromRevokedDevice,
+  isSameDay,
+  summarizeMessage,
+} from "../format.js";
 import { findPartitionPoint } from "../search.js";
 
 /** @import {Message, MessageReference, Operation} from "../model.js" */
@@ -33,7 +39,7 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
 
 /** @typedef {{kind: "collapsed", key: string, messages: Message[]}} CollapsedRow */
 /** @typedef {{kind: "draft", key: string, operation: Operation}} DraftItem */
-/** @typedef {DraftItem & {quotation: Quotation, canEdit: boolean}} DraftRow */
+/** @typedef {DraftItem & {quotation: Quotation, canEdit: boolean, isWithdrawing: boolean}} DraftRow */
 /** @typedef {MessageRow | CollapsedRow | DraftRow} Row */
 /** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftItem} Item */
 
@@ -127,7 +133,9 @@ export class RowBuilder {
     const { isDirect, canSend } = this.#thread.conversation;
     if (item.kind === "collapsed") return item;
     if (item.kind === "draft") {
-      return { ...item, quotation: this.#buildQuotation(item.operation), canEdit: canSend };
+      const quotation = this.#buildQuotation(item.operation);
+      const isWithdrawing = this.#thread.withdrawnIds.has(item.key);
+      return { ...item, quotation, canEdit: canSend, isWithdrawing };
     }
     const { message } = item;
     const previous = index > 0 ? this.#items[index - 1] : null;
@@ -139,11 +147,13 @@ export class RowBuilder {
     const isNewDay = previousTime === undefined || !isSameDay(previousTime, message.sent_at_ms);
     const hasDivider = message.event_id === this.dividerId;
     const isContinuation =
-      previousMessage?.author_user_id === message.author_user_id &&
+      previousMessage?.author_device_id === message.author_device_id &&
       Math.abs(message.sent_at_ms - previousMessage.sent_at_ms) < CONTINUATION_INTERVAL_MS &&
       !(isNewDay || hasDivider || message.follows_gap);
     const { recipient_count: total, acknowledged_by } = message;
     const isOwn = message.author_user_id === this.#store.ownUserId;
+    const { members } = this.#thread.conversation;
+    const isAuthorImplied = (isOwn || isDirect) && !isFromRevokedDevice(message, members);
     const progress = this.#thread.getSendProgress(message);
     return {
       ...item,
@@ -153,7 +163,7 @@ export class RowBuilder {
       hasDivider,
       isOwn,
       isContinuation,
-      author: isOwn || isDirect ? null : this.#formatAuthor(message),
+      author: isAuthorImplied ? null : this.#formatAuthor(message),
       quotation: this.#buildQuotation(message),
       progress,
       receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
@@ -163,8 +173,8 @@ export class RowBuilder {
   }
 
   /** @param {Message} message */
-  #formatAuthor({ author_name, author_user_id }) {
-    return formatUserName(author_user_id, author_name, this.#thread.conversation.members);
+  #formatAuthor(message) {
+    return formatAuthor(message, this.#thread.conversation.members);
   }
 
   /**

@@ -8,6 +8,7 @@ import { formatTimeOrDay, summarizeMessage } from "../format.js";
 import {
   MEMBERSHIP_TEXTS,
   describeConnection,
+  describeEmptyConversation,
   describeExpired,
   describeHeld,
   describeIdentity,
@@ -30,6 +31,7 @@ import { createAvatar, createButton, createIconButton, createNotice } from "./wi
  * @property {boolean} isDirect
  * @property {string} time
  * @property {{author?: string, text: string}} preview
+ * @property {{label: string, count: number}[]} outbox The sends that are not saved, by state.
  * @property {number} urgentCount
  * @property {number} unreadCount
  * @property {boolean} isOpen
@@ -121,6 +123,7 @@ export class Sidebar {
       isDirect,
       time: lastMessage ? formatTimeOrDay(lastMessage.sent_at_ms) : "",
       preview: this.#buildPreview(conversation),
+      outbox: countUnsavedSends(conversation),
       urgentCount,
       unreadCount,
       isOpen: id === this.#openId,
@@ -132,13 +135,26 @@ export class Sidebar {
     const { isDirect, lastMessage, groups, id } = conversation;
     const refusal = findSendRefusal(conversation);
     if (refusal) return { text: MEMBERSHIP_TEXTS[refusal][0] };
-    const hasComposition = groups.some((group) => group.has_composition);
+    const compositions = this.#store.compositions.list(conversation);
+    const hasComposition =
+      groups.some((group) => group.has_composition) || compositions.some((it) => it.isUnconfirmed);
     if (hasComposition && id !== this.#openId) return { text: "You have an unsent message" };
-    if (!lastMessage) return { text: "No messages yet" };
+    if (!lastMessage) return { text: describeEmptyConversation(this.#store, conversation) };
     const text = summarizeMessage(lastMessage);
     if (lastMessage.author_user_id === this.#store.ownUserId) return { author: "You", text };
     return isDirect ? { text } : { author: lastMessage.author_name.split(" ")[0], text };
   }
+}
+
+/** @param {Conversation} conversation */
+function countUnsavedSends({ groups }) {
+  /** @type {(name: "failed_count" | "queued_count" | "sealed_count") => number} */
+  const sumCounts = (name) => groups.reduce((sum, group) => sum + group[name], 0);
+  return [
+    { label: "failed", count: sumCounts("failed_count") },
+    { label: "queued", count: sumCounts("queued_count") },
+    { label: "sending", count: sumCounts("sealed_count") },
+  ].filter(({ count }) => count > 0);
 }
 
 /** @param {Entry} entry */
@@ -157,6 +173,12 @@ function renderEntry(entry) {
       { className: "conversation-preview" },
       urgentCount > 0 &&
         createBox("tag", createIcon("alert"), `${urgentCount.toLocaleString()} urgent`),
+      ...entry.outbox.map(({ label, count }) =>
+        createBox(
+          label === "failed" ? "tag" : "tag is-pending",
+          `${count.toLocaleString()} ${label}`,
+        ),
+      ),
       preview.author && createElement("span", {}, createText("", preview.author), ":"),
       createText("", preview.text),
     ),

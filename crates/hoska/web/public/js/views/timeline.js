@@ -3,6 +3,7 @@
 import { createBox } from "../dom.js";
 import { formatCount } from "../format.js";
 import { WINDOW_RADIUS } from "../state/history.js";
+import { describeEmptyConversation } from "../state/notices.js";
 import { renderRow } from "./message.js";
 import { RowBuilder } from "./rows.js";
 import { saveScrollPosition } from "./scroll-position.js";
@@ -21,6 +22,7 @@ const PREFETCH_ROW_COUNT = WINDOW_RADIUS / 2;
 const SEEN_INSET_PX = 32;
 
 export class Timeline {
+  #store;
   #thread;
   #builder;
   /** @type {Scroller<Row>} */
@@ -37,10 +39,7 @@ export class Timeline {
     this.#thread.jumpTo({ message: null }),
   );
   #newestBadge = this.#newestButton.appendChild(createBox("badge"));
-  #emptyNote = createBox(
-    "timeline-empty",
-    "No messages yet. Members read only what is sent after they join.",
-  );
+  #emptyNote = createBox("timeline-empty");
 
   /**
    * @param {Store} store
@@ -49,6 +48,7 @@ export class Timeline {
    * @param {Omit<RowActions, "reveal" | "expand">} actions
    */
   constructor(store, thread, downloads, actions) {
+    this.#store = store;
     this.#thread = thread;
     this.#builder = new RowBuilder(store, thread, downloads);
     /** @type {RowActions} */
@@ -102,6 +102,10 @@ export class Timeline {
     if (message && isHighlighted) this.#builder.expand([message]);
     const rows = this.#builder.listRows();
     this.#emptyNote.hidden = rows.keys.length > 0;
+    if (rows.keys.length === 0) {
+      const summary = describeEmptyConversation(this.#store, this.#thread.conversation);
+      this.#emptyNote.textContent = `${summary}. A new member cannot read earlier messages.`;
+    }
     if (message) {
       const row = this.#scroller.scrollToRow(this.#builder.findKey(message.event_id), rows);
       if (row instanceof HTMLElement && isHighlighted) highlightRow(row);

@@ -7,7 +7,7 @@ import {
   openDialog,
 } from "../dialogs/dialog.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
-import { formatCount, formatTimeOrDay, formatUserName, summarizeMessage } from "../format.js";
+import { formatAuthor, formatCount, formatTimeOrDay, summarizeMessage } from "../format.js";
 import { createIcon } from "./icons.js";
 import { createButton, createLines } from "./widgets.js";
 
@@ -90,13 +90,13 @@ export class UrgentBar {
  * @param {Message} message
  */
 function describeMark(store, message) {
-  const { group_id, event_id, author_user_id, author_name, sent_at_ms } = message;
+  const { group_id, event_id, sent_at_ms } = message;
   const conversation = store.findConversation(group_id);
   return {
     key: event_id,
     message: { group_id, event_id },
     summary: summarizeMessage(message),
-    author: formatUserName(author_user_id, author_name, conversation?.members ?? []),
+    author: formatAuthor(message, conversation?.members ?? []),
     title: conversation && !conversation.isDirect ? conversation.title : "",
     time: formatTimeOrDay(sent_at_ms),
   };

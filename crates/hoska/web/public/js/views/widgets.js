@@ -1,6 +1,7 @@
 /** @file Small elements that several views share. */
 
 import { createBox, createElement } from "../dom.js";
+import { formatError } from "../format.js";
 import { suspendClicks } from "./double-clicks.js";
 import { createIcon } from "./icons.js";
 import { showToast } from "./toast.js";
@@ -24,7 +25,8 @@ export function createButton(label, onclick, { icon, className = "button" } = {}
   button.onclick = async () => {
     const action = onclick();
     suspendClicks(action);
-    await action;
+    // Unlike a background request, the user's own must report a stopped device.
+    await Promise.resolve(action).catch((error) => showToast(formatError(error)));
   };
   return button;
 }

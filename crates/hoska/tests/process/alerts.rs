@@ -1,0 +1,75 @@
+//! The command line says what has not happened, and why.
+
+use hoska_device::model::*;
+
+use crate::support::command::{run_command, run_json};
+use crate::support::{DeviceExt, Fixture, OFFLINE};
+
+#[test]
+fn remove_everywhere_lists_the_groups_that_keep_the_user_and_fails() {
+    let fixture = Fixture::start(2);
+    let [alice, bob, eve] = ["alice", "bob", "eve"].map(|name| fixture.start_user(name, OFFLINE));
+    let own_id = alice.create_group_with("Shelter", &[&eve]);
+    let other_id = bob.create_group_with("Depot", &[&alice, &eve]);
+    alice.import_from(&bob);
+    let outcome = run_command(&alice.data_directory, &["group", "remove-everywhere", "eve"]);
+    outcome.expect_failure(4, &other_id.to_string()[..12]);
+    assert!(outcome.stdout.contains("not an admin; ask one): Depot"), "{outcome:?}");
+    assert_eq!(alice.list_member_names(own_id), ["alice"]);
+
+    bob.remove_member(other_id, eve.get_user_id(), None).unwrap();
+    alice.import_from(&bob);
+    let user_id = eve.get_user_id().to_string();
+    run_command(&alice.data_directory, &["group", "remove-everywhere", &user_id]).expect_success();
+}
+
+#[test]
+fn group_list_shows_queued_and_failed_sends() {
+    let fixture = Fixture::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    bob.import_from(&alice);
+    let read = run_command(&bob.data_directory, &["read", "Shelter"]);
+    assert!(read.stderr.contains("cannot read earlier ones"), "{read:?}");
+    bob.send_text(group_id, "queued");
+    let list_groups = || run_command(&bob.data_directory, &["group", "list"]);
+    assert!(list_groups().expect_success().contains("[1 queued]"));
+    alice.remove_member(group_id, bob.get_user_id(), None).unwrap();
+    bob.import_from(&alice);
+    let list = list_groups();
+    assert!(list.stdout.contains("[1 FAILED]") && list.stderr.contains("hoska outbox"), "{list:?}");
+    let show = run_command(&bob.data_directory, &["group", "show", "Shelter"]);
+    assert!(show.stderr.contains("Only an admin can add you again"), "{show:?}");
+}
+
+#[test]
+fn revocation_recommends_a_reset_and_is_shown_to_readers_and_to_its_target() {
+    let fixture = Fixture::start(2);
+    let laptop = fixture.start_user("alice", OFFLINE);
+    let group_id = laptop.create_group_with("Shelter", &[]);
+    let phone = fixture.link_sibling(&laptop, "phone");
+    phone.send_text(group_id, "from the phone");
+    laptop.import_from(&phone);
+    let phone_id = phone.get_device_id().to_string();
+    let revoke = run_command(&laptop.data_directory, &["devices", "revoke", &phone_id]);
+    assert!(revoke.stderr.contains("hoska devices reset"), "{revoke:?}");
+    let messages = run_command(&laptop.data_directory, &["read", "Shelter"]).expect_success();
+    assert!(messages.contains("alice (revoked device)"), "{messages}");
+    phone.import_from(&laptop);
+    let read = run_command(&phone.data_directory, &["read", "Shelter"]);
+    assert!(read.stderr.contains("this device was revoked"), "{read:?}");
+}
+
+#[test]
+fn successor_has_the_members_that_are_not_left_out() {
+    let fixture = Fixture::start(2);
+    let [alice, bob, eve] = ["alice", "bob", "eve"].map(|name| fixture.start_user(name, OFFLINE));
+    let group_id = eve.create_group_with("Shelter", &[&alice, &bob]);
+    alice.import_from(&eve);
+    let arguments = ["group", "create-successor", "Shelter", "--without", "eve"];
+    let created = run_json(&alice.data_directory, &arguments);
+    let successor_id: GroupId = serde_json::from_value(created["group_id"].clone()).unwrap();
+    bob.import_from(&alice);
+    assert_eq!(bob.list_member_names(successor_id), ["alice", "bob"]);
+    assert_eq!(bob.get_group(successor_id).unwrap().predecessor, Some(group_id));
+}
