@@ -20,7 +20,6 @@ mod edge;
 mod endpoint;
 pub mod files;
 mod fragments;
-mod invitation_archive;
 mod message;
 mod metrics;
 pub mod ports;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, RelayFrame, Replica, ReplicaVersion, RequestId};
-use hoska_wire::placement::Partition;
 use hoska_wire::query::Query;
 use hoska_wire::{
     Class, Digest, Envelope, EventId, RelayId, ShortId, SignedDirectory, Topic, WrapHint,
@@ -41,16 +40,6 @@ pub(crate) struct PeerRequest {
     pub peer: Peer,
     pub request_id: PeerRequestId,
     pub topic: Topic,
-}
-
-/// Another replica of a partition, whose archive of invitations this relay may lack.
-#[derive(Clone, Copy)]
-pub(crate) struct ArchiveSource {
-    pub peer: Peer,
-    /// The request for a copy report that followed the last gap of the link.
-    pub request_id: PeerRequestId,
-    /// Whether it is a complete primary replica, whose archive includes those of the other sources.
-    pub is_complete: bool,
 }
 
 /// A message with its destination.
@@ -137,15 +126,12 @@ pub(crate) struct DevicePublish {
     pub client: Client,
     pub request_id: RequestId,
     pub topic: Topic,
-    /// The partition whose replicas save the events: that of `topic`, or of an invitation's group.
-    pub partition: Partition,
     /// The lowest priority among the events.
     pub class: Class,
     pub cost: usize,
     pub envelopes: EnvelopeBatch,
     /// See [`hoska_wire::frame::DeviceFrame::Publish`].
     pub is_repair: bool,
-    pub is_invitation: bool,
 }
 
 pub(crate) struct DeviceQuery {
@@ -218,8 +204,6 @@ pub(crate) enum ReplicaInput {
         envelopes: Vec<Bytes>,
         has_fallback_replica: bool,
         is_repair: bool,
-        /// The receipt waits for the partition's invitations from a complete one, or from all.
-        archive_sources: Vec<ArchiveSource>,
     },
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].

@@ -46,7 +46,6 @@ pub(crate) enum PeerFrame {
     Unsubscribe(Vec<Topic>),
     Publish {
         request_id: PeerRequestId,
-        /// That of the events, or the archive that gets an entry for each of these invitations.
         topic: Topic,
         class: Class,
         envelopes: EnvelopeBatch,

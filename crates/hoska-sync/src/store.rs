@@ -101,8 +101,6 @@ pub struct Upload {
     pub position: UploadPosition,
     /// The event, with all its wraps.
     pub envelope: Envelope,
-    /// The group to which the event is an invitation. That group's later uploads follow its receipt.
-    pub invited_topic: Option<Topic>,
 }
 
 /// The responses of relays to a publish of queued uploads.

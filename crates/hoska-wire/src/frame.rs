@@ -13,7 +13,6 @@ pub use crate::front_coding::{
     EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
 };
 use crate::id::{EventId, ShortId, Topic, WrapHint};
-use crate::placement::Partition;
 use crate::query::{Answer, Query, Range};
 pub use crate::receipt::{Receipt, StoreId};
 use crate::signature::Signature;
@@ -147,17 +146,6 @@ pub enum DeviceFrame {
     DirectoryRequest(u32),
     /// Like [`Self::Subscribe`], for all subscriptions of the connection.
     SetMode(SubscriptionMode),
-    /// Like [`Self::Publish`], for invitations to a group. The replicas of that group store them
-    /// and give the receipts, so that its messages do not outlast the only way to find them. The
-    /// replicas of the inbox get a copy.
-    PublishInvitations {
-        /// Identifies the responses.
-        request_id: RequestId,
-        /// The partition of the group.
-        group_partition: Partition,
-        /// Inbox events of one topic.
-        envelopes: EnvelopeBatch,
-    },
     /// Measures the round trip. The response is [`RelayFrame::Echo`] with the same number.
     Echo(u32),
 }

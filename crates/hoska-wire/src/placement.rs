@@ -1,7 +1,6 @@
 //! Assigns topics to relays by rendezvous hashing, so that every party computes the same replicas.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use crate::directory::{Directory, RelayEntry, RelayId};
 use crate::id::Topic;
@@ -115,31 +114,10 @@ pub fn rank_relays(directory: &Directory, partition: Partition) -> Vec<RelayId> 
     relays.into_iter().map(|relay| relay.id).collect()
 }
 
-/// Selects few partitions whose primary replicas together include every relay that is a primary
-/// replica of any.
-pub fn list_covering_partitions(directory: &Directory) -> Vec<Partition> {
-    let relays = directory.relays.iter().filter(|relay| !relay.is_draining);
-    let mut uncovered = BTreeSet::from_iter(relays.map(|relay| relay.id));
-    let mut partitions = Vec::new();
-    for min_new_count in (1..=PRIMARY_COUNT).rev() {
-        for partition in 0..PARTITION_COUNT {
-            if uncovered.len() < min_new_count {
-                break;
-            }
-            let primaries = rank_relays(directory, partition).into_iter().take(PRIMARY_COUNT);
-            let new_primaries =
-                BTreeSet::from_iter(primaries.filter(|primary| uncovered.contains(primary)));
-            if new_primaries.len() >= min_new_count {
-                uncovered = &uncovered - &new_primaries;
-                partitions.push(partition);
-            }
-        }
-    }
-    partitions
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::signature::PublicKey;
 
@@ -203,19 +181,6 @@ mod tests {
             }
         }
         assert_eq!(&hasher.finalize().to_hex()[..16], "58f9b7e1c7ce1fba");
-    }
-
-    #[test]
-    fn covering_partitions_have_every_relay_as_a_primary() {
-        for (relay_count, zone_count) in [(1, 1), (3, 3), (4, 3), (7, 2), (12, 3)] {
-            let directory = build_directory(relay_count, zone_count);
-            let partitions = list_covering_partitions(&directory);
-            let list_primaries =
-                |&partition| rank_relays(&directory, partition).into_iter().take(PRIMARY_COUNT);
-            let primaries = BTreeSet::from_iter(partitions.iter().flat_map(list_primaries));
-            assert_eq!(primaries.len(), usize::from(relay_count));
-            assert_eq!(partitions.len(), primaries.len().div_ceil(PRIMARY_COUNT));
-        }
     }
 
     #[test]

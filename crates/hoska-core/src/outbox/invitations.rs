@@ -7,33 +7,24 @@
 use std::collections::BTreeSet;
 
 use hoska_group::{Authored, DeviceKeys, Notice, SyncProgress, seal_notice};
-use hoska_wire::placement::list_covering_partitions;
-use hoska_wire::{Envelope, EventId, Seal, Topic};
+use hoska_wire::{Envelope, EventId, Topic};
 
-use crate::outbox::saving::get_link_topic;
+use crate::outbox::saving::LINK_TOPIC;
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_sync::store::UploadPosition;
 
 impl Transaction<'_> {
-    /// Sends a link to `recipient` through every relay. A new device needs it for each message of each
-    /// present or later group, and any relay can be the only one that survives with such a message.
+    /// Sends a link to `recipient`. A new device needs it for each message of each present or later
+    /// group, so no message is saved before it.
     pub(crate) fn send_link_notice(
         &mut self,
         recipient: &DeviceKeys,
         notice: &Notice,
     ) -> Result<(), Error> {
-        let partitions = self.find_directory().map(list_covering_partitions).unwrap_or_default();
-        if partitions.is_empty() {
-            return self.send_notice(recipient, notice);
-        }
-        for partition in partitions {
-            let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
-            let envelope = seal_notice(secrets, recipient, notice, rng)?;
-            self.queue_invitation_upload(get_link_topic(partition), &envelope)?;
-            self.store_own_notice(&envelope)?;
-        }
-        Ok(())
+        let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
+        let envelope = seal_notice(secrets, recipient, notice, rng)?;
+        self.queue_invitation_upload(LINK_TOPIC, &envelope)?;
+        self.store_own_notice(&envelope)
     }
 
     /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists
@@ -122,20 +113,6 @@ impl Transaction<'_> {
                      WHERE topic = ? AND is_withheld";
         Ok(self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
             && self.gate.has_row(query, [topic.0])?)
-    }
-
-    /// Returns the group to which `envelope`, the upload at `position`, is an invitation.
-    pub(crate) fn find_invited_topic(
-        &self,
-        position: UploadPosition,
-        envelope: &Envelope,
-    ) -> Result<Option<Topic>, Error> {
-        if !matches!(envelope.header().seal, Seal::Inbox { .. }) {
-            return Ok(None);
-        }
-        let query =
-            "SELECT required_by FROM uploads WHERE position = ? AND length(required_by) > 0";
-        Ok(self.gate.query_optional(query, [position], |row| row.get(0).map(Topic))?)
     }
 
     pub(crate) fn upload_invitation_if_ready(

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use const_format::formatcp;
 use hoska_wire::expiry::Tombstone;
-use hoska_wire::placement::{PARTITION_COUNT, Partition, SAVED_RECEIPT_COUNT};
+use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, RelayId, Topic, codec};
 
 use crate::outbox::operation_states::{IS_UNSAVED, SAVED, SEALED};
@@ -23,13 +23,13 @@ const MAX_RECEIPT_AGE_SECONDS: u64 = 24 * 3600;
 /// The uploads of an operation, each with the relays that have signed for it.
 type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
 
-/// Returns the value of `uploads.required_by` for a link that the primary replicas of `partition`
-/// save. It sorts below every group ID, which is a hash.
-pub fn get_link_topic(partition: Partition) -> Topic {
-    let mut topic = Topic([0; 32]);
-    topic.0[30..].copy_from_slice(&partition.to_be_bytes());
-    topic
-}
+/// The value of `uploads.required_by` for a link, which every group requires. Release 0.2.0 wrote
+/// lower values. All of them sort below every group ID, which is a hash.
+pub const LINK_TOPIC: Topic = {
+    let mut topic = [0; 32];
+    topic[29] = 1;
+    Topic(topic)
+};
 
 impl Transaction<'_> {
     /// Saves the operation at the position `operation` if nothing remains to be uploaded for it. If
@@ -146,10 +146,10 @@ impl Transaction<'_> {
     /// Returns whether this device has an unsaved link, or control event or invitation of the group.
     pub fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM uploads WHERE required_by = ?1
-                     UNION ALL SELECT 1 FROM uploads WHERE required_by < ?2
+                     UNION ALL SELECT 1 FROM uploads WHERE required_by <= ?2
                      UNION ALL SELECT 1 FROM queued_invitations WHERE topic = ?1
                      UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?1";
-        Ok(self.gate.has_row(query, (topic.0, get_link_topic(PARTITION_COUNT).0))?)
+        Ok(self.gate.has_row(query, (topic.0, LINK_TOPIC.0))?)
     }
 
     fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {

@@ -153,8 +153,7 @@ impl Transaction<'_> {
             if byte_count > max_bytes && !uploads.is_empty() {
                 break;
             }
-            let invited_topic = self.find_invited_topic(position, &envelope)?;
-            uploads.push(Upload { position, envelope, invited_topic });
+            uploads.push(Upload { position, envelope });
         }
         // An empty result would end the class.
         if let Some(last_position) = last_position.filter(|_| uploads.is_empty()) {

@@ -3,8 +3,8 @@
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
 use hoska_device::sync::store::{SyncStore, Upload, UploadReport};
+use hoska_group::{Notice, open_notice};
 use hoska_wire::expiry::Tombstone;
-use hoska_wire::placement::{get_partition, list_covering_partitions};
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Class, Directory, Network, RelayEntry};
 
@@ -129,29 +129,18 @@ fn partly_uploaded_file_is_not_deleted() {
 }
 
 #[test]
-fn invitation_is_uploaded_with_its_group() {
-    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
-    let group = alice.create_group_with(&mut [&mut bob]);
-    alice.finish_sync(group);
-    let uploads = alice.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
-    let invitations = uploads.iter().filter(|upload| upload.invited_topic == Some(group));
-    let topics = Vec::from_iter(invitations.map(|upload| upload.envelope.topic()));
-    assert!(topics.contains(&bob.get_inbox()) && !topics.contains(&group));
-}
-
-#[test]
-fn link_is_saved_through_every_relay_before_a_later_message() {
+fn link_is_saved_before_a_later_message() {
     let (mut alice, group) = create_sender();
     let mut laptop = alice.link_sibling("laptop");
     let id = alice.queue_draft(group, build_message("text"));
     alice.finish_sync(group);
     let uploads = alice.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap().into_iter();
-    let (links, others): (Vec<_>, Vec<_>) =
-        uploads.partition(|upload| upload.invited_topic.is_some_and(|topic| topic != group));
-    let directory = alice.get_network().verify_directory().unwrap().clone();
-    let partitions = links.iter().map(|link| get_partition(&link.invited_topic.unwrap()));
-    assert_eq!(Vec::from_iter(partitions), list_covering_partitions(&directory));
-    laptop.deliver(vec![links[1].envelope.clone()]);
+    let (links, others): (Vec<_>, Vec<_>) = uploads.partition(|upload| {
+        let received = open_notice(&upload.envelope, &laptop.read_secrets());
+        received.is_ok_and(|it| matches!(it.notice, Notice::Link { .. }))
+    });
+    assert_eq!(links.len(), 1);
+    laptop.deliver(vec![links[0].envelope.clone()]);
     assert_eq!(laptop.get_user_id(), alice.get_user_id());
 
     let positions = others.iter().map(|upload| upload.position).collect();

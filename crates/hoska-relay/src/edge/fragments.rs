@@ -10,7 +10,6 @@ use hoska_wire::{Class, EventId, RelayId, codec};
 
 use super::Shard;
 use super::queries::QUERY_WINDOW;
-use super::requests::PublishKind;
 use crate::cost::COST_PER_READ;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{Client, RouterInput};
@@ -71,8 +70,14 @@ impl Shard {
         requests.quota.lock().check_publish(class, now)?;
         let encoding = self.context.fragments.get_complete_upload((requests.client_key, manifest));
         let envelopes = [encoding.ok_or(UNAVAILABLE)?].into_iter().collect();
-        let kind = PublishKind::Events { is_repair };
-        self.forward_publish(client, request_id, kind, envelopes, manifest.length as usize, now)
+        self.forward_publish(
+            client,
+            request_id,
+            is_repair,
+            envelopes,
+            manifest.length as usize,
+            now,
+        )
     }
 
     /// Without memory for the fragment, an empty one makes the device request the event again.

@@ -9,7 +9,6 @@ use super::requests::to_limit_error;
 use super::session::{Phase, RequestState};
 use crate::cost::get_query_cost;
 use crate::endpoint::{ConnectionKey, Time};
-use crate::invitation_archive::check_device_topic;
 use crate::message::{DeviceQuery, RouterInput};
 use crate::refusal::OVERLOADED;
 
@@ -26,9 +25,7 @@ impl Shard {
     pub(super) fn accept_query(&mut self, query: DeviceQuery, length: usize, now: Time) {
         let (connection, request_id) = (query.client.connection, query.request_id);
         let Some(session) = self.sessions.get_mut(connection) else { return };
-        match check_device_topic(&query.topic)
-            .and_then(|()| session.requests.queue_query(query, length))
-        {
+        match session.requests.queue_query(query, length) {
             Ok(()) => self.dispatch_queries(connection, now),
             Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
         }

@@ -7,16 +7,14 @@ use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     Replica, RequestId,
 };
-use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::query::Query;
 use hoska_wire::signature::Signature;
-use hoska_wire::{Class, Digest, Envelope, Seal, WrapHint, codec};
+use hoska_wire::{Class, Digest, Envelope, WrapHint, codec};
 
 use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
 use crate::endpoint::{ConnectionKey, OUTPUT_CHUNK_LENGTH, Time};
-use crate::invitation_archive::check_device_topic;
 use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish, peek_class};
 use crate::refusal::UNAVAILABLE;
@@ -26,15 +24,6 @@ const MAX_HELLO_LENGTH: usize = 1024;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
-
-#[derive(Clone, Copy)]
-pub(super) enum PublishKind {
-    Events {
-        is_repair: bool,
-    },
-    /// With the partition of their group.
-    Invitations(Partition),
-}
 
 impl Shard {
     /// Handles the complete frames in `input`. An error closes the connection.
@@ -96,7 +85,6 @@ impl Shard {
                 return Err(Refusal::Invalid("repeated Hello".into()));
             }
             (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
-                subscriptions.iter().try_for_each(|it| check_device_topic(&it.topic))?;
                 self.record_role(connection, mode, now)?;
                 self.add_subscriptions(connection, mode, subscriptions, now)?;
             }
@@ -109,21 +97,8 @@ impl Shard {
                 self.remove_subscriptions(connection, handles)
             }
             (_, DeviceFrame::Publish { request_id, envelopes, is_repair }) => {
-                if let Err(refusal) = self.forward_publish(
-                    client,
-                    request_id,
-                    PublishKind::Events { is_repair },
-                    envelopes,
-                    length,
-                    now,
-                ) {
-                    self.refuse_request(connection, request_id, refusal, now);
-                }
-            }
-            (_, DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }) => {
-                let kind = PublishKind::Invitations(group_partition);
                 if let Err(refusal) =
-                    self.forward_publish(client, request_id, kind, envelopes, length, now)
+                    self.forward_publish(client, request_id, is_repair, envelopes, length, now)
                 {
                     self.refuse_request(connection, request_id, refusal, now);
                 }
@@ -281,7 +256,7 @@ impl Shard {
         &mut self,
         client: Client,
         request_id: RequestId,
-        kind: PublishKind,
+        is_repair: bool,
         envelopes: EnvelopeBatch,
         length: usize,
         now: Time,
@@ -299,20 +274,6 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
-        check_device_topic(&topic)?;
-        let (group_partition, is_repair) = match kind {
-            PublishKind::Events { is_repair } => (None, is_repair),
-            PublishKind::Invitations(partition) => (Some(partition), false),
-        };
-        let partition = group_partition.unwrap_or(get_partition(&topic));
-        let is_notice = |event: &Envelope| matches!(event.header().seal, Seal::Inbox { .. });
-        if partition >= PARTITION_COUNT
-            || (group_partition.is_some() && !events.iter().all(is_notice))
-        {
-            let reason =
-                format!("invitations need inbox events and a partition below {PARTITION_COUNT}");
-            return Err(Refusal::Invalid(reason));
-        }
         // The replicas may have the wraps that an incomplete key event lacks.
         let complete_events = events.iter().filter(|event| event.is_complete());
         self.publishers
@@ -322,17 +283,8 @@ impl Shard {
         let cost = get_publish_cost(&encodings);
         requests.publish_cost += cost;
         requests.quota.lock().publish_cost += cost;
-        let publish = DevicePublish {
-            client,
-            request_id,
-            topic,
-            partition,
-            class,
-            cost,
-            envelopes,
-            is_repair,
-            is_invitation: group_partition.is_some(),
-        };
+        let publish =
+            DevicePublish { client, request_id, topic, class, cost, envelopes, is_repair };
         self.send_to_router(RouterInput::Publish(publish));
         Ok(())
     }

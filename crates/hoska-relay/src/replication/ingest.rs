@@ -6,20 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hoska_wire::frame::{Receipt, Refusal};
-use hoska_wire::placement::{Partition, get_partition};
-use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic};
+use hoska_wire::placement::get_partition;
+use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use super::Replica;
 use super::pull::Purpose;
 use super::staging::Staging;
 use crate::cost::get_publish_cost;
 use crate::endpoint::Time;
-use crate::invitation_archive::{build_entry, get_archive_topic, is_archive_topic};
-use crate::message::{ArchiveSource, Peer, PeerRequest, RouterInput};
-use crate::protocol::{PeerFrame, PeerRequestId, parse_publish};
-use crate::refusal::{FULL, OVERLOADED};
+use crate::message::{PeerRequest, RouterInput};
+use crate::protocol::{PeerFrame, parse_publish};
+use crate::refusal::FULL;
 use crate::storage::Result;
-use crate::topology::PartitionSet;
 
 /// As long as the edge waits for receipts.
 const PARK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -45,10 +43,6 @@ pub(super) struct Ingest {
     ready: VecDeque<Publish>,
     /// The publishes that are entirely staged or stored.
     uncommitted: Vec<Publish>,
-    /// The stored publishes whose receipts wait for the archive of a partition, by a serial number.
-    unsigned: BTreeMap<(Partition, u64), Publish>,
-    /// The archives that were copied from each peer during a catch-up. See [`ArchiveSource`].
-    copied_archives: BTreeMap<RelayId, (PeerRequestId, PartitionSet)>,
 }
 
 struct Publish {
@@ -59,32 +53,11 @@ struct Publish {
     is_backfill: bool,
     has_fallback_replica: bool,
     is_repair: bool,
-    archive_sources: Vec<ArchiveSource>,
     cost: usize,
     expires_at: Time,
 }
 
 impl Ingest {
-    pub fn remove_peer(&mut self, id: RelayId) {
-        self.copied_archives.remove(&id);
-    }
-
-    fn list_uncopied_sources(&mut self, publish: &Publish) -> Vec<Peer> {
-        let mut peers = Vec::new();
-        for source in &publish.archive_sources {
-            let copied = self.copied_archives.entry(source.peer.id).or_default();
-            if copied.0 < source.request_id {
-                *copied = (source.request_id, PartitionSet::default());
-            }
-            if !copied.1.contains(get_partition(&publish.request.topic)) {
-                peers.push(source.peer);
-            } else if source.is_complete {
-                return Vec::new();
-            }
-        }
-        peers
-    }
-
     /// Resumes the publishes that wait for `dependency`.
     pub fn release_parked(&mut self, dependency: EventId) {
         for (_, publish) in
@@ -103,7 +76,6 @@ impl Replica {
         encodings: &[Bytes],
         has_fallback_replica: bool,
         is_repair: bool,
-        archive_sources: Vec<ArchiveSource>,
         now: Time,
     ) {
         let cost = get_publish_cost(encodings);
@@ -112,18 +84,9 @@ impl Replica {
             Ok(parsed) => parsed,
             Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
         };
-        let invitations = envelopes.iter().filter(|_| is_archive_topic(&request.topic));
-        let entries = invitations.map(|invitation| build_entry(request.topic, invitation));
-        let entries: Vec<Envelope> = match entries.collect() {
-            Ok(entries) => entries,
-            Err(refusal) => return self.respond_to_publish(request, Err(refusal)),
-        };
         let partitions = self.active_fallback_replicas.get(&self.context.id);
         let is_active_fallback_replica =
             partitions.is_some_and(|set| set.contains(get_partition(&topic)));
-        // The events of an inbox need no invitation.
-        let is_for_inbox = matches!(envelopes[0].header().seal, Seal::Inbox { .. });
-        let archive_sources = if is_for_inbox { Vec::new() } else { archive_sources };
         self.ingest.ready.push_back(Publish {
             // The edge may have named another topic than that of the events.
             request: PeerRequest { topic, ..request },
@@ -131,8 +94,7 @@ impl Replica {
             is_backfill: is_active_fallback_replica && envelopes.len() >= MIN_BACKFILL_COUNT,
             has_fallback_replica,
             is_repair,
-            archive_sources,
-            unstaged: envelopes.into_iter().chain(entries).collect(),
+            unstaged: envelopes.into(),
             cost,
             expires_at: now + PARK_TIMEOUT,
         });
@@ -153,7 +115,6 @@ impl Replica {
         while let Some(envelope) = publish.unstaged.front() {
             let is_live = !publish.is_backfill || envelope.header().class != Class::Message;
             match self.stage_event(envelope, is_live)? {
-                Staging::New if publish.is_repair => self.archive_notice(envelope)?,
                 Staging::New => {}
                 Staging::Known => self.writer.renew_event(envelope, publish.is_repair)?,
                 _ if first_refusal.is_some() => {}
@@ -169,19 +130,6 @@ impl Replica {
         match first_refusal {
             Some(refusal) => self.respond_to_publish(publish.request, Err(refusal)),
             None => self.ingest.uncommitted.push(publish),
-        }
-        Ok(())
-    }
-
-    /// Archives `envelope` if it is an inbox event. A forwarding device cannot tell which are
-    /// invitations or links.
-    fn archive_notice(&mut self, envelope: &Envelope) -> Result<()> {
-        let topic = envelope.topic();
-        if matches!(envelope.header().seal, Seal::Inbox { .. })
-            && let Ok(entry) = build_entry(get_archive_topic(get_partition(&topic)), envelope)
-            && !self.is_redundant(&entry)?
-        {
-            self.stage_valid_event(&entry, false)?;
         }
         Ok(())
     }
@@ -224,7 +172,6 @@ impl Replica {
         if !is_primary {
             self.pull_control_history(topic)?;
         }
-        self.request_archive(&publish)?;
         if self.ingest.requested_ids.insert(dependency) {
             self.pull_events(
                 self.list_linked_primaries(&topic),
@@ -260,48 +207,7 @@ impl Replica {
     }
 
     pub(super) fn acknowledge_publishes(&mut self) -> Result<()> {
-        for publish in std::mem::take(&mut self.ingest.uncommitted) {
-            if !self.request_archive(&publish)? {
-                self.sign_receipt(&publish)?;
-                continue;
-            }
-            let partition = get_partition(&publish.request.topic);
-            if self.ingest.parked_cost < MAX_PARKED_COST {
-                self.ingest.parked_cost += publish.cost;
-                self.ingest.park_count += 1;
-                self.ingest.unsigned.insert((partition, self.ingest.park_count), publish);
-            } else {
-                self.respond_to_publish(publish.request, Err(OVERLOADED));
-            }
-        }
-        Ok(())
-    }
-
-    /// Pulls the invitations that the receipt for `publish` waits for, and returns whether it waits.
-    /// Without its invitation, a new member would never find the events.
-    fn request_archive(&mut self, publish: &Publish) -> Result<bool> {
-        let peers = self.ingest.list_uncopied_sources(publish);
-        let is_waiting = !peers.is_empty();
-        self.pull_archive(peers, get_partition(&publish.request.topic)).map(|()| is_waiting)
-    }
-
-    /// Signs the receipts that have waited for the archive of `partition`.
-    pub(super) fn finish_archive_copy(
-        &mut self,
-        source: RelayId,
-        partition: Partition,
-    ) -> Result<()> {
-        self.ingest.copied_archives.entry(source).and_modify(|copied| copied.1.insert(partition));
-        let keys = (partition, 0)..=(partition, u64::MAX);
-        for (key, publish) in Vec::from_iter(self.ingest.unsigned.extract_if(keys, |_, _| true)) {
-            if self.ingest.list_uncopied_sources(&publish).is_empty() {
-                self.ingest.parked_cost -= publish.cost;
-                self.sign_receipt(&publish)?;
-            } else {
-                self.ingest.unsigned.insert(key, publish);
-            }
-        }
-        Ok(())
+        std::mem::take(&mut self.ingest.uncommitted).iter().try_for_each(|it| self.sign_receipt(it))
     }
 
     fn sign_receipt(&mut self, publish: &Publish) -> Result<()> {
@@ -323,13 +229,8 @@ impl Replica {
     /// Refuses every publish that may have lost staged events to a full disk. That includes the
     /// parked ones, whose receipts would cover the events before the one that waits.
     pub(super) fn refuse_uncommitted_publishes(&mut self) {
-        let Ingest { parked, ready, uncommitted, unsigned, .. } = std::mem::take(&mut self.ingest);
-        for publish in uncommitted
-            .into_iter()
-            .chain(ready)
-            .chain(parked.into_values())
-            .chain(unsigned.into_values())
-        {
+        let Ingest { parked, ready, uncommitted, .. } = std::mem::take(&mut self.ingest);
+        for publish in uncommitted.into_iter().chain(ready).chain(parked.into_values()) {
             self.respond_to_publish(publish.request, Err(FULL));
         }
     }
@@ -339,8 +240,6 @@ impl Replica {
         self.ingest.requested_ids.clear();
         self.ingest.missing_wraps_times.retain(|_, time| now < *time + MISSING_WRAPS_MEMORY);
         let expired = self.ingest.parked.extract_if(.., |_, publish| publish.expires_at <= now);
-        self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
-        let expired = self.ingest.unsigned.extract_if(.., |_, publish| publish.expires_at <= now);
         self.ingest.parked_cost -= expired.map(|(_, publish)| publish.cost).sum::<usize>();
     }
 

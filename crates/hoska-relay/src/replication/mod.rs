@@ -6,6 +6,7 @@
 
 mod accept;
 mod ingest;
+mod legacy_archives;
 mod offer;
 mod progress;
 mod pull;
@@ -100,6 +101,7 @@ impl Replica {
             next_flush: now + FLUSH_INTERVAL,
             messages: Vec::new(),
         };
+        replica.convert_legacy_archives()?;
         replica.advance(now)?;
         replica.commit()?;
         Ok(replica)
@@ -108,20 +110,9 @@ impl Replica {
     pub fn handle_input(&mut self, input: ReplicaInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            ReplicaInput::Publish {
-                request,
-                envelopes,
-                has_fallback_replica,
-                is_repair,
-                archive_sources,
-            } => self.ingest_publish(
-                request,
-                &envelopes,
-                has_fallback_replica,
-                is_repair,
-                archive_sources,
-                now,
-            ),
+            ReplicaInput::Publish { request, envelopes, has_fallback_replica, is_repair } => {
+                self.ingest_publish(request, &envelopes, has_fallback_replica, is_repair, now)
+            }
             ReplicaInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             ReplicaInput::ReadDigests(topics) => self.requested_digests.extend(topics),
             ReplicaInput::RequestCopyReport(peer, request_id) => {
@@ -262,7 +253,6 @@ impl Replica {
     fn remove_peer(&mut self, id: RelayId) -> Result<()> {
         self.peers.remove(&id);
         self.accepted.remove_peer(id);
-        self.ingest.remove_peer(id);
         self.interrupt_pulls_from(id)?;
         self.update_progress();
         Ok(())

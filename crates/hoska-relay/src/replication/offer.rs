@@ -5,8 +5,7 @@
 //! After that only changed buckets are offered, so idle topics cost nothing. Fallback replicas and
 //! former primary replicas offer like any other relay, which is all that handover takes. While no
 //! primary replica of a partition is reachable and has space, its fallback replicas get offers too,
-//! so that each has what any relay of their side stores. The primary replicas of a partition offer
-//! its archive of invitations to every relay.
+//! so that each has what any relay of their side stores.
 //!
 //! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
 //! that peer has copied. The peer's completeness follows from these reports.
@@ -17,7 +16,6 @@ use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
 use hoska_wire::{RelayId, Topic};
 
 use super::Replica;
-use crate::invitation_archive::{get_archive_topic, is_archive_topic};
 use crate::message::{Peer, RouterInput};
 use crate::protocol::{
     CopyReport, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ReplicationStream,
@@ -200,11 +198,6 @@ fn collect_partitions<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Part
 impl Replica {
     pub(super) fn queue_change(&mut self, change: Change, position: u64) {
         let partition = get_partition(&change.topic);
-        if is_archive_topic(&change.topic) && self.topology.is_primary(&self.context.id, partition)
-        {
-            let peers = self.peers.values_mut();
-            return peers.for_each(|offers| merge_change(&mut offers.changes, change, position));
-        }
         let active_fallback_replicas =
             self.active_fallback_replicas.iter().filter(|(_, set)| set.contains(partition));
         for id in self
@@ -310,19 +303,12 @@ impl Replica {
         {
             let is_replica = self.topology.is_primary(id, partition)
                 || fallback_replica_partitions.contains(partition);
-            let is_offered = is_replica || self.topology.is_primary(&self.context.id, partition);
-            if !is_offered || !self.progress.has_events(partition) {
+            if !is_replica || !self.progress.has_events(partition) {
                 cursor = (partition + 1, FIRST_TOPIC);
                 continue;
             }
-            let (topics, next) = if is_replica {
-                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?
-            } else {
-                let topic = get_archive_topic(partition);
-                let digest = self.writer.store().get_digest(topic, None)?;
-                let archive = (digest.count > 0).then_some((topic, digest));
-                (Vec::from_iter(archive), (partition + 1, FIRST_TOPIC))
-            };
+            let (topics, next) =
+                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?;
             for (topic, digest) in topics {
                 let fingerprint = digest.to_fingerprint();
                 let retention_watermark = self.writer.store().get_retention_watermark(&topic)?;

@@ -5,7 +5,6 @@ use hoska_wire::RelayId;
 use hoska_wire::placement::{Partition, get_partition};
 
 use super::Replica;
-use crate::invitation_archive::is_archive_topic;
 use crate::storage::Result;
 use crate::store::Store;
 use crate::topology::{PartitionSet, iter_partitions};
@@ -59,13 +58,11 @@ impl Replica {
         // A primary replica's recent changes were published to the other primary replicas too, so
         // they do not count.
         let mut unconfirmed = PartitionSet::default();
-        for (peer_id, offers) in &self.peers {
+        for offers in self.peers.values() {
             for change in offers.iter_unconfirmed() {
                 let partition = get_partition(&change.topic);
                 let is_recent = change.bucket.is_some() && self.topology.is_primary(&id, partition);
-                let is_extra_copy = is_archive_topic(&change.topic)
-                    && !self.topology.is_primary(peer_id, partition);
-                if !is_recent && !is_extra_copy {
+                if !is_recent {
                     unconfirmed.insert(partition);
                 }
             }

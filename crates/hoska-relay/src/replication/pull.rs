@@ -7,13 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
-use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::Replica;
 use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
-use crate::invitation_archive::get_archive_topic;
 use crate::message::Peer;
 use crate::protocol::{PeerFrame, PullResponse, ReplicationStream, parse_publish};
 use crate::storage::Result;
@@ -54,8 +53,6 @@ pub(super) enum Purpose {
     Repair,
     /// What a fallback replica needs before it can save anything.
     ControlHistory,
-    /// The invitations of a partition, ahead of a scan.
-    Archive,
 }
 
 /// How a pull has gone, from best to worst.
@@ -169,18 +166,6 @@ impl Replica {
         self.try_start_pull(peer, topic, Purpose::ControlHistory, work)
     }
 
-    pub(super) fn pull_archive(&mut self, peers: Vec<Peer>, partition: Partition) -> Result<()> {
-        let topic = get_archive_topic(partition);
-        peers.into_iter().try_for_each(|peer| {
-            // Comparing an empty archive would only take a round trip.
-            let work = match self.writer.store().get_digest(topic, None)?.count {
-                0 => PullWork::for_listing(Bucket::LAST_CONTROL),
-                _ => PullWork::for_buckets(Bucket::LAST_CONTROL),
-            };
-            self.try_start_pull(peer, topic, Purpose::Archive, work)
-        })
-    }
-
     /// Starts a pull unless `peer` has too many, or one that does the same work.
     fn try_start_pull(
         &mut self,
@@ -212,9 +197,7 @@ impl Replica {
             // A fallback replica starts empty, so the dependencies that it lacks are history to
             // subscribers.
             Purpose::Dependencies | Purpose::Repair if !is_primary => 0,
-            Purpose::Offer(ReplicationStream::Scan(_))
-            | Purpose::ControlHistory
-            | Purpose::Archive => 0,
+            Purpose::Offer(ReplicationStream::Scan(_)) | Purpose::ControlHistory => 0,
             _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
@@ -346,9 +329,6 @@ impl Replica {
         }
         self.pulls.counts.entry(pull.peer.id).and_modify(|count| *count -= 1);
         self.pulls.exclusive.remove(&(pull.peer.id, pull.topic, pull.purpose));
-        if pull.purpose == Purpose::Archive && outcome < Outcome::Interrupted {
-            self.finish_archive_copy(pull.peer.id, get_partition(&pull.topic))?;
-        }
         Ok(())
     }
 

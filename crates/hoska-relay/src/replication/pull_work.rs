@@ -60,11 +60,6 @@ impl PullWork {
         Self { bucket_range: Some([Bucket::FIRST, last]), ..Self::default() }
     }
 
-    /// Like [`Self::for_buckets`], without comparing them first.
-    pub fn for_listing(last: Bucket) -> Self {
-        Self { listing: Some(Listing { first: Bucket::FIRST, skip: 0, last }), ..Self::default() }
-    }
-
     pub fn for_offer(item: &OfferItem) -> Self {
         let Some(bucket) = item.bucket else {
             let first_expired_epoch = item.tombstones.map(|_| 0);

@@ -11,7 +11,6 @@ use hoska_wire::{Class, Envelope, EventId, Seal};
 
 use super::Replica;
 use super::offer::{Change, merge_change};
-use crate::invitation_archive::extract_invitation;
 use crate::refusal::FULL;
 use crate::storage::Result;
 use crate::store::Bucket;
@@ -43,13 +42,6 @@ impl Replica {
     }
 
     pub(super) fn stage_valid_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<()> {
-        // The invitation precedes its entry in the log, so a torn write cannot leave only the entry.
-        if let Some(invitation) = extract_invitation(envelope)
-            && !self.is_redundant(&invitation)?
-            && !self.context.is_omitted(&invitation)
-        {
-            self.stage_valid_event(&invitation, is_live)?;
-        }
         let (topic, id) = (envelope.topic(), envelope.id());
         let position = self.writer.stage_event(envelope)?;
         let change = Change { topic, bucket: Some(Bucket::from_envelope(envelope)) };

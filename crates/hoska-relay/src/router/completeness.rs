@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::RelayId;
-use hoska_wire::placement::{PARTITION_COUNT, PRIMARY_COUNT, Partition};
+use hoska_wire::placement::{PARTITION_COUNT, PRIMARY_COUNT};
 
 use super::Router;
 use crate::endpoint::Time;
-use crate::message::{ArchiveSource, Peer};
+use crate::message::Peer;
 use crate::protocol::{CopyReport, PeerFrame, PeerRequestId, ReplicaState};
 use crate::topology::{PartitionSet, Topology};
 
@@ -74,16 +74,6 @@ impl Source {
         if !has_unread_range {
             self.verified = self.verified | self.current;
         }
-    }
-
-    /// Returns true if the report covers `partition`, whose primary replicas offer its archive to
-    /// every relay.
-    fn is_archive_copied(&self, partition: Partition, directory_version: u64) -> bool {
-        self.report.is_some_and(|CopyReport { scan, pending, .. }| {
-            scan.directory_version == directory_version
-                && partition < scan.next_partition
-                && !pending.contains(partition)
-        })
     }
 }
 
@@ -175,52 +165,6 @@ impl Router {
             directory.find_relay(id).is_some()
         });
         self.is_completeness_stale = true;
-    }
-
-    /// Lists the replicas whose invitations a receipt for `partition` waits for.
-    pub(super) fn list_archive_sources(
-        &self,
-        partition: Partition,
-        now: Time,
-    ) -> Vec<ArchiveSource> {
-        if self.state.complete.contains(partition) {
-            return Vec::new();
-        }
-        let primaries = self.topology.get_primaries(partition);
-        let replicas = self.routes[usize::from(partition)].iter_peers().map(|peer| peer.id);
-        let mut ids = Vec::from_iter(replicas.filter(|id| self.is_reachable_without_gap(id, now)));
-        if ids.is_empty() {
-            // An unavailable primary replica may never answer, so it is a source only if there is
-            // no other.
-            ids.extend(primaries.iter().filter(|id| self.is_reachable_without_gap(id, now)));
-        }
-        let mut sources = Vec::new();
-        for id in ids {
-            let source = self.find_peer(&id).zip(self.completeness.sources.get(&id));
-            let Some(((peer, state), source)) = source else { continue };
-            let is_complete = state.complete.contains(partition);
-            let is_copied = source.current.contains(partition)
-                || (primaries.contains(&id)
-                    && source.is_archive_copied(partition, self.topology.directory().version));
-            if !is_copied {
-                sources.push(ArchiveSource { peer, request_id: source.request_id, is_complete });
-            } else if is_complete {
-                return Vec::new();
-            }
-        }
-        sources
-    }
-
-    /// Returns true while a starting relay lacks the link to a primary replica that may have
-    /// further invitations.
-    pub(super) fn awaits_primary_links(&self, partition: Partition, now: Time) -> bool {
-        let primaries = self.topology.get_primaries(partition);
-        let is_linked =
-            |id: &RelayId| *id == self.context.id || self.is_reachable_without_gap(id, now);
-        let is_complete = |id: &RelayId| {
-            self.find_peer(id).is_some_and(|(_, state)| state.complete.contains(partition))
-        };
-        self.is_starting && !primaries.iter().all(is_linked) && !primaries.iter().any(is_complete)
     }
 
     /// Tells the replica whether every other relay has this directory. A report shows that the

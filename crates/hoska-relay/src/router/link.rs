@@ -340,22 +340,6 @@ impl Router {
         })
     }
 
-    pub(super) fn get_priority_length(&self, peer: Peer) -> usize {
-        self.find_output(peer).map_or(0, LinkOutput::get_priority_length)
-    }
-
-    /// Queues `frame` ahead of the other backlog. The caller bounds [`Self::get_priority_length`].
-    pub(super) fn send_priority_page(&mut self, peer: Peer, frame: &PeerFrame) {
-        if let Some(connection) = peer.link
-            && let Some(link) = self.links.get_mut(connection).filter(|link| !link.is_closing())
-        {
-            link.output.push_priority_page(encode_frame(frame));
-            if !std::mem::replace(&mut link.is_write_due, true) {
-                self.writable_links.push_back(connection);
-            }
-        }
-    }
-
     pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
         self.find_output(peer).is_some_and(|output| output.is_backlog_full(now))
     }

@@ -19,8 +19,6 @@ const STANDING_QUEUE_AGE: Duration = Duration::from_millis(200);
 /// With a standing queue of this length or age, a link takes no publishes of any class.
 const MAX_LIVE_LENGTH: usize = 1 << 20;
 const MAX_LIVE_AGE: Duration = Duration::from_millis(500);
-/// Priority pages pass the events while they fit into this many bytes of unsent responses.
-const MAX_SHORT_PAGES_LENGTH: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct LinkOutput {
@@ -30,8 +28,6 @@ pub(super) struct LinkOutput {
     has_expedited_response: bool,
     /// Indexed by [`Traffic`].
     queues: [FrameQueue; 2],
-    /// The responses to pulls that receipts wait for. They precede all other backlog.
-    priority_pages: FrameQueue,
 }
 
 #[derive(Default)]
@@ -70,7 +66,6 @@ impl LinkOutput {
     pub fn has_frames(&self, traffic: Traffic) -> bool {
         self.queues[traffic as usize].length > 0
             || (traffic == Traffic::Live && !self.responses.is_empty())
-            || (traffic == Traffic::Backlog && self.priority_pages.length > 0)
     }
 
     /// Returns true if an event would wait in a standing queue.
@@ -131,18 +126,6 @@ impl LinkOutput {
         self.queues[traffic as usize].push_frame(encoding.clone(), request_id);
     }
 
-    /// The backlog's share of a slow uplink can be used up for seconds, so short pages do not need it.
-    pub fn push_priority_page(&mut self, encoding: Bytes) {
-        match self.responses.len() + encoding.len() <= MAX_SHORT_PAGES_LENGTH {
-            true => self.responses.extend_from_slice(&encoding),
-            false => self.priority_pages.push_frame(encoding, None),
-        }
-    }
-
-    pub fn get_priority_length(&self) -> usize {
-        self.priority_pages.length
-    }
-
     pub fn take_expedited_responses(&mut self, buffer: &mut Vec<u8>) {
         if self.has_expedited_response {
             self.take_responses(buffer);
@@ -161,13 +144,11 @@ impl LinkOutput {
             self.take_responses(buffer);
         }
         let end = buffer.len() + max_length;
-        let priority_pages = (traffic == Traffic::Backlog).then_some(&mut self.priority_pages);
-        for queue in priority_pages.into_iter().chain([&mut self.queues[traffic as usize]]) {
-            while let Some(frame) = queue.frames.pop_front_if(|_| buffer.len() < end) {
-                queue.length -= frame.encoding.len();
-                queue.answer_length -= frame.request_id.map_or(0, |_| frame.encoding.len());
-                buffer.extend_from_slice(&frame.encoding);
-            }
+        let queue = &mut self.queues[traffic as usize];
+        while let Some(frame) = queue.frames.pop_front_if(|_| buffer.len() < end) {
+            queue.length -= frame.encoding.len();
+            queue.answer_length -= frame.request_id.map_or(0, |_| frame.encoding.len());
+            buffer.extend_from_slice(&frame.encoding);
         }
     }
 

@@ -182,7 +182,6 @@ impl Router {
             }
             if is_readiness_stale {
                 self.report_readiness();
-                self.resume_deferred_publishes(now);
             }
             let Some(frame) = self.local_frames.pop_front() else { return };
             self.handle_frame(self.get_local_peer(), frame, now);
@@ -213,7 +212,6 @@ impl Router {
                     &envelopes,
                     has_fallback_replica,
                     is_repair,
-                    now,
                 );
             }
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
-use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Class, EventId};
 
 use super::Router;
 use super::admission::{Admission, EDGE_CAPACITY};
 use super::routes::Role;
 use crate::endpoint::Time;
-use crate::invitation_archive::get_archive_topic;
 use crate::message::{DevicePublish, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
@@ -100,7 +99,6 @@ impl Router {
             let frame = RelayFrame::Refused { request_id: request.request_id, refusal: OVERLOADED };
             return self.respond_to_publish(&request, frame, request.cost);
         }
-        self.copy_to_inbox_replicas(&request, now);
         let request_id = self.allocate_request_id();
         let attempts = Vec::with_capacity(PRIMARY_COUNT);
         let publish = PendingPublish {
@@ -113,39 +111,10 @@ impl Router {
         self.advance_publish(request_id, publish, now);
     }
 
-    /// Sends invitations to the replicas that deliver them. Their receipts are ignored, and the
-    /// replicas of the group offer them what they miss. The group's fallback replicas get them too,
-    /// because one that later reaches no primary replica obtains only the control events, from
-    /// members.
-    fn copy_to_inbox_replicas(&mut self, request: &DevicePublish, now: Time) {
-        let DevicePublish { topic, partition, class, is_repair, .. } = *request;
-        let route = &self.routes[usize::from(partition)];
-        let inbox_route = self.get_route(&topic);
-        let fallback_replicas =
-            request.is_invitation.then(|| self.iter_fallback_replicas(partition));
-        let fallback_replicas =
-            fallback_replicas.into_iter().flatten().filter(|&peer| !inbox_route.contains(peer));
-        let peers = inbox_route.iter_peers().chain(fallback_replicas);
-        let peers: Vec<Peer> =
-            peers.filter(|&peer| !route.contains(peer) && !self.is_link_full(peer, now)).collect();
-        if !peers.is_empty() {
-            let (request_id, envelopes) = (self.allocate_request_id(), request.envelopes.clone());
-            let frame = PeerFrame::Publish {
-                request_id,
-                topic: get_archive_topic(partition),
-                class,
-                envelopes,
-                has_fallback_replica: false,
-                is_repair,
-            };
-            self.send_to_all(peers, frame);
-        }
-    }
-
     /// Returns true if saving `request` needs a link that is behind. The publish would time out
     /// there and be repeated, until the link carries nothing but expired copies.
     fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
-        let replicas = self.routes[usize::from(request.partition)].replicas();
+        let replicas = self.get_route(&request.topic).replicas();
         let is_behind =
             if request.class >= Class::Message { Self::is_link_behind } else { Self::is_link_full };
         let behind_count = replicas.iter().filter(|it| is_behind(self, it.peer, now)).count();
@@ -231,7 +200,8 @@ impl Router {
         publish: &mut PendingPublish,
         now: Time,
     ) {
-        let DevicePublish { topic, partition, class, is_repair, .. } = publish.request;
+        let DevicePublish { topic, class, is_repair, .. } = publish.request;
+        let partition = get_partition(&topic);
         let replicas = self.routes[usize::from(partition)].replicas();
         // A full replica lacks what fallback replicas have saved for it, so members keep repairing
         // it. Those events must not be copied to each next fallback replica.
@@ -288,8 +258,6 @@ impl Router {
                 !is_full
             });
             let envelopes = publish.request.envelopes.clone();
-            let topic =
-                if publish.request.is_invitation { get_archive_topic(partition) } else { topic };
             self.send_to_all(
                 peers,
                 PeerFrame::Publish {

@@ -5,7 +5,7 @@
 //! Nothing passes a page that is being written, and answers queue behind pages. So a scan has a window
 //! that follows the rate of its link.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hoska_wire::query::MAX_PAGE_BYTES;
@@ -14,9 +14,8 @@ use super::Router;
 use super::link_output::MAX_BACKLOG_LENGTH;
 use crate::cost::get_pull_cost;
 use crate::endpoint::Time;
-use crate::invitation_archive::is_archive_topic;
 use crate::message::{Message, Peer, PeerRequest, ReadJob};
-use crate::protocol::{PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
 use crate::refusal::OVERLOADED;
 
 /// Above the number of pulls that a relay runs with one peer.
@@ -30,9 +29,7 @@ const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct PullQueue {
     /// Indexed by [`PullPriority`].
-    queues: [VecDeque<(PeerRequest, PullRequest)>; 3],
-    /// The requests of [`PullPriority::Archive`] that the readers have.
-    archive_request_ids: BTreeSet<PeerRequestId>,
+    queues: [VecDeque<(PeerRequest, PullRequest)>; 2],
     /// The cost of the requests that the readers have.
     read_cost: usize,
     /// How many times the pages of a scan have doubled from [`MIN_SCAN_PAGE_BYTES`].
@@ -58,8 +55,6 @@ impl PullQueue {
 
 #[derive(Clone, Copy)]
 enum PullPriority {
-    /// Receipts wait for it, so it does not wait for the link's other backlog.
-    Archive,
     Normal,
     Scan,
 }
@@ -67,16 +62,12 @@ enum PullPriority {
 impl Router {
     pub(super) fn serve_pull(
         &mut self,
-        request @ PeerRequest { peer, request_id, topic }: PeerRequest,
+        request @ PeerRequest { peer, request_id, .. }: PeerRequest,
         pull: PullRequest,
         is_scan: bool,
         now: Time,
     ) {
-        let priority = match (is_scan, is_archive_topic(&topic)) {
-            (true, _) => PullPriority::Scan,
-            (false, true) => PullPriority::Archive,
-            (false, false) => PullPriority::Normal,
-        };
+        let priority = if is_scan { PullPriority::Scan } else { PullPriority::Normal };
         let queue = &mut self.serving.pulls.entry(peer).or_default().queues[priority as usize];
         if queue.len() < MAX_QUEUED_PULLS && pull.is_within_limits() {
             queue.push_back((request, pull));
@@ -97,34 +88,23 @@ impl Router {
 
     /// Starts the reads for which the link to `peer` has room.
     pub(super) fn advance_pulls(&mut self, peer: Peer, now: Time) {
-        for priority in [PullPriority::Archive, PullPriority::Normal, PullPriority::Scan] {
+        for priority in [PullPriority::Normal, PullPriority::Scan] {
             self.start_pull_reads(peer, priority, now);
         }
     }
 
-    /// Sends the response `frame` to the pull `request_id`, whose read had `cost`.
-    pub(super) fn finish_pull_read(
-        &mut self,
-        peer: Peer,
-        request_id: PeerRequestId,
-        frame: PeerFrame,
-        cost: usize,
-    ) {
+    /// Sends the response `frame` to a pull whose read had `cost`.
+    pub(super) fn finish_pull_read(&mut self, peer: Peer, frame: PeerFrame, cost: usize) {
         let Some(pulls) = self.serving.pulls.get_mut(&peer) else { return };
         pulls.read_cost -= cost;
-        match pulls.archive_request_ids.remove(&request_id) {
-            true => self.send_priority_page(peer, &frame),
-            false => self.send_frame(peer, frame),
-        }
+        self.send_frame(peer, frame);
     }
 
     fn start_pull_reads(&mut self, peer: Peer, priority: PullPriority, now: Time) {
-        let is_archive = matches!(priority, PullPriority::Archive);
-        if !is_archive && self.is_congested(peer, now) {
+        if self.is_congested(peer, now) {
             return;
         }
-        let queued_length = self.get_priority_length(peer)
-            + if is_archive { 0 } else { self.get_backlog_length(peer) };
+        let queued_length = self.get_backlog_length(peer);
         let (is_scan, page_length) =
             (matches!(priority, PullPriority::Scan), self.get_replication_length(peer));
         while self.serving.reads.can_admit((&peer.id).into())
@@ -136,7 +116,6 @@ impl Router {
                     < SCAN_WINDOW_PAGE_COUNT)
             && let Some((request, pull)) = pulls.queues[priority as usize].pop_front()
         {
-            pulls.archive_request_ids.extend(is_archive.then_some(request.request_id));
             pulls.has_scan_page |= is_scan && matches!(pull, PullRequest::Events(_));
             let cost = get_pull_cost(&pull);
             pulls.read_cost += cost;

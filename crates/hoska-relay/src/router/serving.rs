@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bytes::Bytes;
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::query::{Answer, MAX_PAGE_BYTES, Query};
@@ -28,18 +27,8 @@ const MAX_READ_COST: usize = 64 << 20;
 pub(super) struct Serving {
     topics: HashMap<Topic, ServedTopic>,
     admission: Admission<REPLICA_CAPACITY>,
-    /// See [`Router::awaits_primary_links`]. They count toward `admission`.
-    deferred_publishes: Vec<AdmittedPublish>,
     pub reads: Shares<MAX_READ_COST>,
     pub pulls: BTreeMap<Peer, PullQueue>,
-}
-
-#[derive(Debug)]
-struct AdmittedPublish {
-    request: PeerRequest,
-    envelopes: Vec<Bytes>,
-    has_fallback_replica: bool,
-    is_repair: bool,
 }
 
 #[derive(Debug, Default)]
@@ -142,41 +131,23 @@ impl Router {
         envelopes: &EnvelopeBatch,
         has_fallback_replica: bool,
         is_repair: bool,
-        now: Time,
     ) {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.serving.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
-                    let publish =
-                        AdmittedPublish { request, envelopes, has_fallback_replica, is_repair };
-                    return self.pass_publish_to_replica(publish, now);
+                    let publish = ReplicaInput::Publish {
+                        request,
+                        envelopes,
+                        has_fallback_replica,
+                        is_repair,
+                    };
+                    return self.send_to_replica(publish);
                 }
                 OVERLOADED
             }
             Err(error) => Refusal::Invalid(error.to_string()),
         };
         self.send_frame(peer, PeerFrame::Published { request_id, result: Err(refusal) });
-    }
-
-    fn pass_publish_to_replica(&mut self, publish: AdmittedPublish, now: Time) {
-        let partition = get_partition(&publish.request.topic);
-        if self.awaits_primary_links(partition, now) {
-            return self.serving.deferred_publishes.push(publish);
-        }
-        let AdmittedPublish { request, envelopes, has_fallback_replica, is_repair } = publish;
-        self.send_to_replica(ReplicaInput::Publish {
-            request,
-            envelopes,
-            has_fallback_replica,
-            is_repair,
-            archive_sources: self.list_archive_sources(partition, now),
-        });
-    }
-
-    pub(super) fn resume_deferred_publishes(&mut self, now: Time) {
-        for publish in std::mem::take(&mut self.serving.deferred_publishes) {
-            self.pass_publish_to_replica(publish, now);
-        }
     }
 
     pub(super) fn serve_query(
@@ -212,8 +183,8 @@ impl Router {
             *result = Err(OVERLOADED);
         }
         match frame {
-            PeerFrame::Replication(ReplicationFrame::Pulled { request_id, .. }) => {
-                self.finish_pull_read(peer, request_id, frame, cost)
+            PeerFrame::Replication(ReplicationFrame::Pulled { .. }) => {
+                self.finish_pull_read(peer, frame, cost)
             }
             _ => self.send_frame(peer, frame),
         }

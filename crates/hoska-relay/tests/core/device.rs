@@ -120,18 +120,6 @@ impl Device {
         index
     }
 
-    pub fn send_invitations(&mut self, group_partition: u16, envelopes: &[Envelope]) -> usize {
-        let request_id = self.add_outcome();
-        self.outcomes[request_id as usize].published_ids = list_ids(envelopes);
-        let envelopes = envelopes.iter().map(|envelope| envelope.bytes().clone()).collect();
-        self.send_frame(&DeviceFrame::PublishInvitations {
-            request_id,
-            group_partition,
-            envelopes,
-        });
-        request_id as usize
-    }
-
     pub fn send_raw_publish(&mut self, envelopes: impl IntoIterator<Item = Bytes>) -> usize {
         let (request_id, envelopes) = (self.add_outcome(), envelopes.into_iter().collect());
         self.send_frame(&DeviceFrame::Publish {

@@ -35,12 +35,8 @@ impl Proxy {
     pub fn rewrite_input(&mut self, bytes: &[u8], misbehavior: Option<Misbehavior>) -> Vec<u8> {
         let mut rewritten = Vec::new();
         for frame in split_frames::<DeviceFrame>(&mut self.input, bytes) {
-            let is_publish = matches!(
-                frame,
-                DeviceFrame::Publish { .. }
-                    | DeviceFrame::PublishInvitations { .. }
-                    | DeviceFrame::PublishUpload { .. }
-            );
+            let is_publish =
+                matches!(frame, DeviceFrame::Publish { .. } | DeviceFrame::PublishUpload { .. });
             if !is_publish || misbehavior != Some(Misbehavior::DropPublishes) {
                 codec::write_frame(&frame, &mut rewritten);
             }

@@ -234,7 +234,6 @@ fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
         run.apply(Step::SetLink(Node::Device(0), Some(link)));
         run.apply(Step::Grant { device: 0, group: 0, target: 2, is_admin: false });
         run.wait_until(|run| run.is_in_roster(1, 0, 2));
-        assert!(run.get_status(2).applied > 0, "seed {seed}: the joiner has no invitation");
         run.apply(Step::Destroy(0));
         let message = run.send(1);
         run.finish();

@@ -124,8 +124,6 @@ impl BatchState {
 
 pub(super) struct Batch {
     pub topic: Topic,
-    /// For invitations, the group whose replicas save them.
-    pub invited_topic: Option<Topic>,
     pub envelopes: Vec<Envelope>,
     /// Empty unless the events come from the upload queue.
     pub positions: Vec<UploadPosition>,
@@ -153,7 +151,6 @@ impl Batch {
     pub fn new(topic: Topic, envelopes: Vec<Envelope>, positions: Vec<UploadPosition>) -> Self {
         Self {
             topic,
-            invited_topic: None,
             length: envelopes.iter().map(|envelope| envelope.bytes().len()).sum(),
             envelopes,
             positions,
@@ -178,7 +175,6 @@ impl Batch {
         let envelopes = indices.clone().map(|index| self.envelopes[index].clone()).collect();
         let positions = indices.filter_map(|index| self.positions.get(index).copied()).collect();
         Self {
-            invited_topic: self.invited_topic,
             tried_relays: self.tried_relays.clone(),
             pass_count: self.pass_count,
             preferred_relay: self.preferred_relay,

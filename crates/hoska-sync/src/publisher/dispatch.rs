@@ -49,10 +49,7 @@ impl Publisher {
                 continue;
             }
             let is_new = |key| self.table.get(key).is_some_and(|batch| batch.receipts.is_empty());
-            if next
-                .filter(|key| is_new(*key))
-                .is_some_and(|key| self.defer_behind_invitations(key) || self.defer_batch(key))
-            {
+            if next.filter(|key| is_new(*key)).is_some_and(|key| self.defer_batch(key)) {
                 continue;
             }
             let mut keys = Vec::from_iter(self.table.iter_uploading(priority));
@@ -134,7 +131,7 @@ impl Publisher {
         };
         if candidates.is_empty() && !batch.tried_relays.is_empty() {
             // A primary replica that is full has been reached.
-            let mut primaries = links.list_primaries(batch.invited_topic.unwrap_or(batch.topic));
+            let mut primaries = links.list_primaries(batch.topic);
             primaries.retain(|primary| {
                 !batch.tried_relays.contains(primary) && !batch.is_refused_as_full()
             });

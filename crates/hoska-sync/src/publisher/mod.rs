@@ -4,7 +4,6 @@ mod batch;
 mod dependencies;
 mod dispatch;
 mod held_imports;
-mod invitations;
 mod late_receipts;
 mod repair;
 mod responses;
@@ -54,8 +53,6 @@ pub(super) struct Publisher {
     repairs: BTreeMap<Bucket, Repair>,
     held_imports: HeldImports,
     late_receipts: LateReceipts,
-    /// The invitations that may be unanswered, by group.
-    invitation_ids: BTreeMap<Topic, Vec<EventId>>,
     /// Refusals for missing dependencies, which need the store.
     missing_dependencies: Vec<(BatchKey, Vec<EventId>)>,
     /// The bytes of key events that this dispatch has loaded for repairs and dependencies.
@@ -102,7 +99,6 @@ impl Publisher {
             repairs: BTreeMap::new(),
             held_imports: HeldImports::default(),
             late_receipts: LateReceipts::default(),
-            invitation_ids: BTreeMap::new(),
             missing_dependencies: Vec::new(),
             loaded_key_length: 0,
             skipped_count: 0,
@@ -197,7 +193,6 @@ impl Publisher {
         self.held_imports.advance(now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
-            publisher.release_invited_topics();
             let paths = publisher.list_paths(routes);
             publisher.send_probes(links, now);
             publisher.send_hedge(links, &paths, now);
@@ -286,19 +281,15 @@ impl Publisher {
         cursor.after = uploads.last().map_or(cursor.after, |upload| upload.position);
         let mut topics = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for upload in uploads {
-            if let Some(topic) = upload.invited_topic {
-                self.invitation_ids.entry(topic).or_default().push(upload.envelope.id());
-            }
-            let key = (upload.envelope.topic(), upload.invited_topic);
-            let (envelopes, positions) = topics.entry(key).or_default();
+            let (envelopes, positions) = topics.entry(upload.envelope.topic()).or_default();
             positions.push(upload.position);
             envelopes.push(upload.envelope);
         }
-        for ((topic, invited_topic), (envelopes, mut positions)) in topics {
+        for (topic, (envelopes, mut positions)) in topics {
             // The last upload exceeds `max_length`, and would otherwise be a batch of its own.
             for envelopes in split_envelopes(envelopes, 2 * max_length) {
                 let positions = positions.drain(..envelopes.len()).collect();
-                let batch = Batch { invited_topic, ..Batch::new(topic, envelopes, positions) };
+                let batch = Batch::new(topic, envelopes, positions);
                 self.table.insert(priority, 0, batch);
             }
         }

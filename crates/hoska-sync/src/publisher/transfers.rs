@@ -5,7 +5,6 @@
 
 use hoska_wire::fragment::{Fragment, MAX_INLINE_LENGTH, Manifest};
 use hoska_wire::frame::{DeviceFrame, Receipt};
-use hoska_wire::placement::get_partition;
 
 use super::Publisher;
 use super::batch::{Attempt, Batch, BatchKey, BatchState, Part, Phase, UploadPriority};
@@ -62,12 +61,7 @@ impl Publisher {
                 length = batch.length;
                 let encodings = batch.envelopes.iter().map(|envelope| envelope.bytes().clone());
                 let envelopes = encodings.collect();
-                match batch.invited_topic.as_ref().map(get_partition) {
-                    Some(group_partition) => {
-                        DeviceFrame::PublishInvitations { request_id, group_partition, envelopes }
-                    }
-                    None => DeviceFrame::Publish { request_id, envelopes, is_repair },
-                }
+                DeviceFrame::Publish { request_id, envelopes, is_repair }
             }
             (Some(manifest), Some((source, _))) if attempt.is_none() => {
                 phase = Phase::Resuming;

@@ -337,11 +337,7 @@ impl SyncStore for MemoryStore {
                 length += envelope.bytes().len();
                 has_room
             })
-            .map(|(&position, envelope)| Upload {
-                position,
-                envelope: envelope.clone(),
-                invited_topic: None,
-            });
+            .map(|(&position, envelope)| Upload { position, envelope: envelope.clone() });
         Ok(uploads.take(max_count).collect())
     }
 

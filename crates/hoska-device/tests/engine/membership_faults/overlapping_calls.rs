@@ -313,7 +313,7 @@ fn offline_creation_invites_nobody_before_the_inbox_is_synced() {
     alice.finish_lookups(&[(dana.get_user_id(), LookupOutcome::Complete)].into()).unwrap();
     let has_invitation = |peer: &mut Peer| {
         let uploads = peer.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
-        uploads.iter().any(|upload| upload.invited_topic == Some(group))
+        uploads.iter().any(|upload| upload.envelope.topic() == dana.get_inbox())
     };
     assert!(!has_invitation(&mut alice));
     alice.finish_sync(group);
