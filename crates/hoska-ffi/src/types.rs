@@ -323,6 +323,7 @@ enum MembershipAction {
     UpdateDevices,
     Rename,
     Close,
+    DismissKeys,
 }
 
 #[uniffi::remote(Enum)]

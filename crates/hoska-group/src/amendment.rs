@@ -66,10 +66,20 @@ pub(crate) enum Amendment {
         user: UserId,
         unix_seconds: u64,
     },
+    /// Devices that cannot open these keys seal anyway, although a removal may be under one.
+    DismissKeys {
+        keys: Vec<EventId>,
+    },
 }
 
 impl Amendment {
     pub(crate) fn to_extension(&self) -> Extension {
-        Extension::encode(self, !matches!(self, Self::Rename { .. } | Self::CutoffTime { .. }))
+        Extension::encode(
+            self,
+            !matches!(
+                self,
+                Self::Rename { .. } | Self::CutoffTime { .. } | Self::DismissKeys { .. }
+            ),
+        )
     }
 }

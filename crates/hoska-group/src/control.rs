@@ -105,6 +105,17 @@ impl Operation {
         }
     }
 
+    /// Returns true if the operation has a removal or a leave.
+    pub(crate) fn ends_membership(&self) -> bool {
+        match self {
+            Self::Create { .. } | Self::Rotate { .. } | Self::Grant { .. } => false,
+            Self::Remove { .. } | Self::Leave { .. } => true,
+            Self::Amend { items, .. } => items.iter().any(|item| {
+                matches!(item.decode(), Some(Amendment::Remove { .. } | Amendment::Leave { .. }))
+            }),
+        }
+    }
+
     fn is_unsupported(&self) -> bool {
         match self {
             Self::Create { contacts, .. } => {
@@ -124,11 +135,17 @@ impl Operation {
     }
 }
 
+/// The first four bytes of a user ID and of a device ID.
+pub(crate) type Invitee = [u8; 8];
+
 /// A decrypted control event that has not been validated.
 pub struct ControlEvent {
     pub(crate) envelope: Envelope,
     pub(crate) control_key: ControlKey,
     pub(crate) body: ControlBody,
+    /// The devices that a key event with an author proof invites.
+    #[cfg_attr(not(test), expect(dead_code, reason = "no rule reads the list yet"))]
+    pub(crate) invitees: Vec<Invitee>,
     plaintext: Plaintext,
 }
 
@@ -147,10 +164,12 @@ impl ControlEvent {
             return Err(Rejection::Undecryptable);
         }
         let plaintext = cipher::open(envelope, control_key.as_bytes())?;
-        let body: ControlBody = match codec::decode(&plaintext.body) {
-            Ok(body) => body,
-            Err(_) => return Err(classify_undecodable(&plaintext.body)),
+        let decoded = match header.has_proof() && header.key_id().is_none() {
+            true => codec::decode(&plaintext.body),
+            false => codec::decode(&plaintext.body).map(|body| (body, Vec::new())),
         };
+        let (body, invitees): (ControlBody, _) =
+            decoded.map_err(|_| classify_undecodable(&plaintext.body))?;
         if body.operation.is_unsupported() {
             return Err(Rejection::Unsupported);
         }
@@ -158,7 +177,7 @@ impl ControlEvent {
             (Seal::Root { .. }, Operation::Create { .. })
             | (Seal::Key(_), Operation::Rotate { .. })
             | (
-                Seal::Member { .. },
+                Seal::Member { .. } | Seal::Membership { .. },
                 Operation::Grant { .. }
                 | Operation::Remove { .. }
                 | Operation::Leave { .. }
@@ -166,7 +185,13 @@ impl ControlEvent {
             ) => {}
             _ => return Err(Rejection::HeaderMismatch("seal")),
         }
-        Ok(Self { envelope: envelope.clone(), control_key: control_key.clone(), body, plaintext })
+        Ok(Self {
+            envelope: envelope.clone(),
+            control_key: control_key.clone(),
+            body,
+            invitees,
+            plaintext,
+        })
     }
 
     /// Returns the event ID.

@@ -34,6 +34,8 @@ pub enum Action {
     Rename(String),
     /// Closes the group.
     Close,
+    /// Ends the wait for keys that no connected member can open.
+    DismissKeys,
 }
 
 impl ControlEvent {
@@ -81,6 +83,7 @@ fn describe_amendment(amendment: Amendment, author: UserId) -> Option<Action> {
         Amendment::Restore { user, .. } => Action::Restore(user),
         Amendment::Rename { name } => Action::Rename(name),
         Amendment::Close => Action::Close,
+        Amendment::DismissKeys { .. } => Action::DismissKeys,
         Amendment::Succeed { name } => Action::Grant { user: author, name, role: Role::Admin },
     })
 }

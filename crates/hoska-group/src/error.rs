@@ -24,6 +24,9 @@ pub enum Rejection {
     /// The signature of the event, or of a user log inside it, is invalid.
     #[error("signature is invalid")]
     InvalidSignature,
+    /// The author proof does not decrypt, has an invalid signature or names another author.
+    #[error("author proof is invalid or does not name the event's author")]
+    InvalidProof,
     /// The seal, class, topic or dependency count does not fit the event's body or its group.
     #[error("header field `{0}` does not match the event")]
     HeaderMismatch(&'static str),

@@ -16,6 +16,7 @@
 //! | Repair | [`Request`], [`Group::is_responder`], [`Group::share_keys`], [`Notice`] |
 
 mod amendment;
+mod author_proof;
 mod control;
 mod crypto;
 mod description;
@@ -35,6 +36,7 @@ mod sibling_inbox;
 mod tests;
 
 pub use amendment::ExclusionId;
+pub use author_proof::AuthorProof;
 pub use control::{
     ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
 };

@@ -119,6 +119,8 @@ pub enum MembershipAction {
     Rename,
     /// Closes the group.
     Close,
+    /// Lets members send although they cannot open some keys, which may hide a removal.
+    DismissKeys,
 }
 
 /// The state of a received event.

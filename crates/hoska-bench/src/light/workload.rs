@@ -52,6 +52,7 @@ impl Workload {
                     control_commitment: rng.random(),
                     content_commitment: rng.random(),
                     wraps_hash: hash_wraps(&[]),
+                    invitations_hash: None,
                 }));
                 events.push(assemble_envelope(&header, &[]));
             }

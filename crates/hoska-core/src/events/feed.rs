@@ -137,6 +137,7 @@ fn convert_action(action: Action) -> MembershipChange {
         Action::UpdateDevices(user) => (MembershipAction::UpdateDevices, Some(user), None, None),
         Action::Rename(name) => (MembershipAction::Rename, None, Some(name), None),
         Action::Close => (MembershipAction::Close, None, None, None),
+        Action::DismissKeys => (MembershipAction::DismissKeys, None, None, None),
     };
     MembershipChange { action, user_id, name, role }
 }

@@ -110,7 +110,7 @@ impl Transaction<'_> {
         match (&envelope.header().seal, envelope.header().class) {
             (Seal::Inbox { .. }, _) => self.process_notice(candidate, &envelope),
             (Seal::Root { .. } | Seal::Key(_), _) => self.process_key(candidate, &envelope),
-            (&Seal::Member { key_id }, Class::Control) => {
+            (&Seal::Member { key_id }, Class::Control) | (&Seal::Membership { key_id }, _) => {
                 self.process_membership(candidate, &envelope, key_id)
             }
             (&Seal::Member { key_id }, _) => self.process_message(candidate, envelope, key_id),

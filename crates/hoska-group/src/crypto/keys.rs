@@ -97,7 +97,7 @@ impl ControlKey {
         match &header.seal {
             Seal::Root { control_commitment } => *control_commitment == self.commit_to(header),
             Seal::Key(key) => key.control_commitment == self.commit_to(header),
-            Seal::Member { .. } | Seal::Inbox { .. } => false,
+            Seal::Member { .. } | Seal::Membership { .. } | Seal::Inbox { .. } => false,
         }
     }
 

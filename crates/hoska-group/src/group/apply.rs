@@ -2,8 +2,6 @@
 
 use std::sync::OnceLock;
 
-use hoska_wire::Seal;
-
 use super::dag::{Dag, NodeIndex};
 use super::{Group, ViewCache};
 use crate::control::{ControlEvent, Operation};
@@ -70,7 +68,7 @@ impl Group {
         if event.envelope.topic() != self.id {
             return Err(Rejection::HeaderMismatch("topic"));
         }
-        let (dependencies, expected) = if let Seal::Member { key_id } = header.seal {
+        let (dependencies, expected) = if let Some(key_id) = header.key_id() {
             if !header.dependencies.is_empty() {
                 return Err(Rejection::HeaderMismatch("dependencies"));
             }
@@ -103,7 +101,8 @@ impl Group {
             _ => &[],
         };
         Evaluation::new(&self.change_log, &self.dag.merge_changes(dependencies), logs)
-            .check_permission(event, self.info.is_direct)
+            .check_permission(event, self.info.is_direct)?;
+        self.check_proof(event)
     }
 
     fn insert(&mut self, event: &ControlEvent, dependencies: Vec<NodeIndex>) {

@@ -84,7 +84,9 @@ impl Dag {
         let kind = match &header.seal {
             Seal::Root { .. } => NodeKind::Create { control_key },
             Seal::Key(key) => NodeKind::Key { control_key, wraps_hash: key.wraps_hash },
-            Seal::Member { .. } | Seal::Inbox { .. } => NodeKind::Membership,
+            Seal::Member { .. } | Seal::Membership { .. } | Seal::Inbox { .. } => {
+                NodeKind::Membership
+            }
         };
         let author = self.authors.get(&event.author()).cloned();
         let author = author.unwrap_or_else(|| Arc::new(event.author()));
@@ -104,6 +106,11 @@ impl Dag {
             past: past.with_index(index),
             changes,
         });
+    }
+
+    /// Returns the control key of the create event, which every current and former member has.
+    pub(super) fn get_create_key(&self) -> Option<&ControlKey> {
+        self.nodes.first()?.control_key()
     }
 
     pub(super) fn find_index(&self, id: EventId) -> Option<NodeIndex> {

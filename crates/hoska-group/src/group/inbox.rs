@@ -100,7 +100,7 @@ impl Group {
     }
 
     fn derive_inbox_pair(&self) -> Option<AgreementPair> {
-        let control_key = self.dag.iter_nodes().next()?.control_key()?;
+        let control_key = self.dag.get_create_key()?;
         let seed = derive_hash("hoska v1 group inbox key", &[control_key.as_bytes()]);
         Some(AgreementPair::from_seed(&seed))
     }

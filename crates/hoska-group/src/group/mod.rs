@@ -14,6 +14,7 @@ mod introduction;
 mod logs;
 mod membership_gaps;
 mod merging;
+mod proofs;
 mod send;
 mod sharing;
 mod transaction;

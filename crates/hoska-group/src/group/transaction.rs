@@ -1,13 +1,14 @@
 //! Seals a sequence of control events, and validates each on a copy of the group.
 
-use hoska_wire::envelope::{MAX_DEPENDENCIES, hash_wraps};
+use hoska_wire::envelope::{MAX_DEPENDENCIES, hash_invitations, hash_wraps};
 use hoska_wire::{Class, Envelope, EventId, Header, KeySeal, Seal, codec};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use super::dag::NodeIndex;
 use super::{Authored, Group};
-use crate::control::{ControlBody, ControlEvent, Operation};
+use crate::author_proof::AuthorProof;
+use crate::control::{ControlBody, ControlEvent, Invitee, Operation};
 use crate::crypto::wraps::compute_wraps;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
@@ -63,7 +64,9 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         view.find_index(self.local.to_author()).ok_or(Rejection::NotLive)?;
 
         let held_keys = group.dag.list_held_keys(&heads);
-        let body = encode_body(self.local, Operation::Rotate { held_keys, logs, former_logs });
+        let proof = group.build_key_proof(self.local, &changes, &logs);
+        let mut body = encode_body(self.local, Operation::Rotate { held_keys, logs, former_logs });
+        codec::encode_into(&Vec::<Invitee>::new(), &mut body);
         let mut header = Header {
             topic: group.id,
             class: Class::Control,
@@ -85,8 +88,10 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             control_commitment: control_key.commit_to(&header),
             content_commitment: secret.derive_content_key().commit_to(&header),
             wraps_hash: hash_wraps(&wraps),
+            invitations_hash: Some(hash_invitations(&[])),
         }));
-        let envelope = seal_control(&header, &control_key, self.local, &body)?.with_wraps(wraps)?;
+        let envelope =
+            self.seal_with_proof(&header, &control_key, &body, &proof)?.with_wraps(wraps)?;
         let id = self.append_event(envelope, &control_key)?;
         self.authored.secrets.push((id, secret));
         Ok(id)
@@ -159,13 +164,27 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
             topic: key.group,
             class: Class::Control,
             epoch: key.epoch,
-            seal: Seal::Member { key_id },
+            seal: Seal::Membership { key_id },
             dependencies: Vec::new(),
             nonce: [0; 24],
         };
-        let body = encode_body(self.local, build_operation(authority));
+        let operation = build_operation(authority);
+        let proof = AuthorProof::new(self.local, operation.ends_membership(), true, Vec::new());
+        let body = encode_body(self.local, operation);
         header.nonce = self.local.secrets.generate_hedged(&header.encode(), &body, self.rng);
-        self.append_event(seal_control(&header, &control_key, self.local, &body)?, &control_key)
+        self.append_event(self.seal_with_proof(&header, &control_key, &body, &proof)?, &control_key)
+    }
+
+    fn seal_with_proof(
+        &self,
+        header: &Header,
+        control_key: &ControlKey,
+        body: &[u8],
+        proof: &AuthorProof,
+    ) -> Result<Envelope, AuthorError> {
+        let envelope = seal_control(header, control_key, self.local, body)?;
+        let create_key = self.group.dag.get_create_key().ok_or(Rejection::InvalidProof)?;
+        Ok(proof.attach(&envelope, create_key, self.local.secrets)?)
     }
 
     fn append_event(

@@ -37,6 +37,7 @@ pub(crate) struct ChangeLog {
     pub(super) ratifying_changes: Vec<ChangeIndex>,
     pub(super) renames: Vec<(ChangeIndex, Arc<str>)>,
     pub(super) closures: Vec<ChangeIndex>,
+    pub(super) key_dismissals: Vec<(ChangeIndex, Vec<EventId>)>,
     /// Each with the creator's resignations that count in its past.
     pub(super) successions: BTreeMap<ChangeIndex, Vec<ChangeIndex>>,
 }
@@ -129,6 +130,7 @@ impl ChangeLog {
             ratifying_changes: Vec::new(),
             renames: Vec::new(),
             closures: Vec::new(),
+            key_dismissals: Vec::new(),
             successions: BTreeMap::new(),
         }
     }

@@ -126,7 +126,9 @@ impl<'a> Evaluation<'a> {
                 self.iter_grants(user).next().map(|_| None).ok_or(Rejection::NotMember(user))
             }
             Amendment::Close => self.find_admin_rank(author, authority).map(|_| None),
-            Amendment::Rename { .. } | Amendment::CutoffTime { .. } => Ok(None),
+            Amendment::Rename { .. }
+            | Amendment::CutoffTime { .. }
+            | Amendment::DismissKeys { .. } => Ok(None),
             Amendment::Succeed { ref name } => {
                 check_name(name)?;
                 let is_successor = self.find_successor() == Some(author);

@@ -144,6 +144,11 @@ impl ChangeLog {
                     self.renames.push((change, name.into()));
                 }
             }
+            Amendment::DismissKeys { keys } => {
+                if self.has_admin_authority(change, past) {
+                    self.key_dismissals.push((change, keys));
+                }
+            }
             Amendment::Close => self.closures.push(change),
             Amendment::Succeed { name } => {
                 self.successions.insert(change, self.list_resignations(past));

@@ -4,7 +4,7 @@ use hoska_wire::envelope::hash_wraps;
 use hoska_wire::{Envelope, EventId, Header, Seal, Topic, codec};
 
 use super::{Device, create_members};
-use crate::control::{ControlBody, Operation};
+use crate::control::{ControlBody, Invitee, Operation};
 use crate::crypto::cipher;
 use crate::*;
 
@@ -25,9 +25,29 @@ fn forge(
         key.content_commitment =
             source.key_secrets[&original.id()].derive_content_key().commit_to(&context);
     }
-    let (key, signing_key) = (event.control_key.as_bytes(), signer.secrets.signing_key());
-    let envelope = cipher::seal(&header, key, signing_key, &codec::encode(&body)).unwrap();
+    let envelope = seal_with_proof(signer, &header, &event.control_key, &body, &event.invitees);
     ControlEvent::open(&envelope, &event.control_key).unwrap()
+}
+
+/// Seals `body`, with an author proof by `signer` if `header` needs one.
+fn seal_with_proof(
+    signer: &Device,
+    header: &Header,
+    control_key: &ControlKey,
+    body: &ControlBody,
+    invitees: &[Invitee],
+) -> Envelope {
+    let bytes = match header.seal {
+        Seal::Key(_) => codec::encode(&(body, invitees)),
+        _ => codec::encode(body),
+    };
+    let envelope =
+        cipher::seal(header, control_key.as_bytes(), signer.secrets.signing_key(), &bytes).unwrap();
+    if !header.has_proof() {
+        return envelope;
+    }
+    let proof = AuthorProof { signer: body.author, is_exclusion: false, logs: Vec::new() };
+    proof.attach(&envelope, &signer.control_keys[&signer.applied[0].id()], &signer.secrets).unwrap()
 }
 
 #[track_caller]
@@ -81,6 +101,36 @@ fn invalid_key_events_are_rejected() {
         Rejection::InvalidSignature,
         &set_contents(held_keys, vec![codec::decode(&bytes).unwrap()]),
     );
+}
+
+#[test]
+fn event_is_rejected_unless_its_author_has_signed_the_proof() {
+    let [alice, mut bob] = create_members(["alice", "bob"]);
+    let create_key = &alice.control_keys[&alice.applied[0].id()];
+    let mut leaver = bob.clone();
+    bob.rotate_key();
+    leaver.leave().unwrap();
+    for author in [&bob, &leaver] {
+        let original = author.applied.last().unwrap();
+        let control_key = author.open_control(original).unwrap().control_key.clone();
+        let proof = alice.group().open_proof(original).unwrap();
+        assert_eq!(proof.signer, bob.author());
+        let with_proof = |bytes: &[u8]| {
+            Envelope::assemble_with_proof(original.header(), bytes, original.ciphertext())
+        };
+        let other_user = Author { user: alice.user(), ..proof.signer };
+        let forgeries = [
+            with_proof(&[]),
+            with_proof(alice.applied[1].proof()),
+            proof.attach(original, create_key, &alice.secrets),
+            proof.attach(original, &control_key, &bob.secrets),
+            AuthorProof { signer: other_user, ..proof }.attach(original, create_key, &bob.secrets),
+        ];
+        for forgery in forgeries {
+            let event = ControlEvent::open(&forgery.unwrap(), &control_key).unwrap();
+            assert_rejected(&alice, event, Rejection::InvalidProof);
+        }
+    }
 }
 
 #[test]
@@ -144,10 +194,9 @@ fn joiner_cannot_replay_an_old_key_to_become_entitled_to_it() {
         control_commitment,
         ..old_key.key_seal().unwrap().clone()
     }));
-    let body = codec::encode(&mallory.open_control(own_key).unwrap().body);
+    let own_event = mallory.open_control(own_key).unwrap();
     let replay =
-        cipher::seal(&header, control_key.as_bytes(), mallory.secrets.signing_key(), &body)
-            .unwrap();
+        seal_with_proof(&mallory, &header, control_key, &own_event.body, &own_event.invitees);
     let replay = replay.with_wraps(old_key.iter_wraps()).unwrap();
 
     alice.control_keys.insert(replay.id(), control_key.clone());

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::Device;
 use super::{create_members, promote};
+use crate::author_proof::decrypt_proof;
 use crate::crypto::cipher;
 use crate::*;
 
@@ -26,13 +27,17 @@ fn describe_device(device: &Device) -> Value {
     })
 }
 
+/// `member` has applied the create event of the group.
 fn describe_event(
+    member: &Device,
     name: &str,
     envelope: &Envelope,
     key: &[u8; 32],
     secret: Option<&Secret>,
 ) -> Value {
     let plaintext = cipher::open(envelope, key).unwrap();
+    let proof = decrypt_proof(envelope, &member.control_keys[&member.applied[0].id()]);
+    let statement = proof.as_ref().and_then(|(_, bytes)| bytes.split_last_chunk::<64>());
     json!({
         "name": name,
         "id": envelope.id(),
@@ -41,6 +46,7 @@ fn describe_event(
         "key": hex::encode(key),
         "body": hex::encode(&plaintext.body),
         "signature": plaintext.signature,
+        "proof_statement": hex::encode(statement.map_or(&[][..], |(statement, _)| statement)),
     })
 }
 
@@ -67,7 +73,7 @@ fn generate_amendments() -> Vec<Value> {
     let describe = |(index, event): (usize, &Envelope)| {
         let key = dave.open_control(event).unwrap().control_key.clone();
         let secret = dave.key_secrets.get(&event.id());
-        describe_event(&format!("event {index}"), event, key.as_bytes(), secret)
+        describe_event(&dave, &format!("event {index}"), event, key.as_bytes(), secret)
     };
     dave.applied.iter().enumerate().map(describe).collect()
 }
@@ -91,17 +97,23 @@ fn generate_vectors() -> Value {
     let mut events = Vec::new();
     for (name, event) in names.into_iter().zip(&bob.applied) {
         let key = bob.open_control(event).unwrap().control_key.clone();
-        events.push(describe_event(name, event, key.as_bytes(), bob.key_secrets.get(&event.id())));
+        events.push(describe_event(
+            &bob,
+            name,
+            event,
+            key.as_bytes(),
+            bob.key_secrets.get(&event.id()),
+        ));
     }
     for (name, event) in [("message", &message), ("reply", &reply)] {
         let key = bob.key_secrets[&event.header().key_id().unwrap()].derive_content_key();
-        events.push(describe_event(name, event, key.as_bytes(), None));
+        events.push(describe_event(&bob, name, event, key.as_bytes(), None));
     }
     let hoska_wire::Seal::Inbox { ephemeral_key } = &invitation.header().seal else {
         unreachable!()
     };
     let key = bob.secrets.agreement_pair().derive_as_recipient("hoska v1 inbox key", ephemeral_key);
-    events.push(describe_event("invitation", &invitation, &key.unwrap(), None));
+    events.push(describe_event(&bob, "invitation", &invitation, &key.unwrap(), None));
 
     let request = Request {
         kind: RequestKind::Keys,

@@ -93,7 +93,7 @@ impl Replica {
         let expected_epoch = match header.seal {
             Seal::Root { .. } | Seal::Inbox { .. } => 0,
             Seal::Key(_) => epochs.iter().max().map_or(0, |deepest| deepest + 1),
-            Seal::Member { .. } => epochs[0],
+            Seal::Member { .. } | Seal::Membership { .. } => epochs[0],
         };
         match u64::from(header.epoch) {
             epoch if epoch == expected_epoch => Ok(None),

@@ -53,6 +53,7 @@ impl Group {
             control_commitment: [2; 32],
             content_commitment: [3; 32],
             wraps_hash: hash_wraps(&wraps),
+            invitations_hash: None,
         }));
         let template = self.build_header(Class::Control, vec![self.get_key_id()]);
         let header = Header { seal, epoch: template.epoch + 1, ..template };

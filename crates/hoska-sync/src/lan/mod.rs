@@ -26,7 +26,7 @@ use crate::store::{PeerStore, SyncStore, TopicInterest, TopicMode};
 use crate::{ConnectionId, Time, Transport};
 
 /// The ALPN name of the protocol between devices.
-pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/3";
+pub const LAN_PROTOCOL: &[u8] = b"hoska-lan/4";
 
 /// The most dialed, and the most accepted, connections that have not shown a credential.
 const MAX_HANDSHAKE_COUNT: usize = 64;

@@ -43,6 +43,7 @@ impl History {
             control_commitment: self.rng.random(),
             content_commitment: self.rng.random(),
             wraps_hash: hash_wraps(&[]),
+            invitations_hash: None,
         }));
         let epoch = self.key.header().epoch + 1;
         self.key = self.add_event(Class::Control, epoch, seal, Some(self.key.id()));

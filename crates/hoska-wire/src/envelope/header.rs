@@ -10,6 +10,9 @@ pub const MAX_DEPENDENCIES: usize = 1024;
 /// The length of the random nonce that ends every header.
 pub const NONCE_LENGTH: usize = 24;
 
+const KEY_WITH_PROOF_TAG: u8 = 4;
+const MEMBERSHIP_TAG: u8 = 5;
+
 /// The depth of a key in its group's control DAG. Create and inbox events have epoch 0, a key
 /// event has one more than its deepest dependency, and any other event has the epoch of its key.
 pub type Epoch = u32;
@@ -43,8 +46,14 @@ pub enum Seal {
     },
     /// A key event, under its own control key.
     Key(Box<KeySeal>),
-    /// A membership event under the control key of `key_id`, or a message under its content key.
+    /// A message under the content key of `key_id`, or a membership event without an author proof
+    /// under its control key. Only earlier releases wrote the latter.
     Member {
+        /// The key event.
+        key_id: EventId,
+    },
+    /// A membership event with an author proof, under the control key of `key_id`.
+    Membership {
         /// The key event.
         key_id: EventId,
     },
@@ -66,6 +75,9 @@ pub struct KeySeal {
     pub content_commitment: [u8; 32],
     /// [`super::hash_wraps`] of all wraps, through which the event ID covers them.
     pub wraps_hash: [u8; 32],
+    /// [`super::hash_invitations`] of the invitation list. It is `None` on a key event of an earlier
+    /// release, which has neither that list nor an author proof.
+    pub invitations_hash: Option<[u8; 32]>,
 }
 
 /// The part of an event that relays can read.
@@ -91,7 +103,7 @@ impl Header {
         let (tag, seal_fields): (u8, &[&[u8; 32]]) = match &self.seal {
             Seal::Root { control_commitment } => (0, &[control_commitment]),
             Seal::Key(key) => (
-                1,
+                if key.invitations_hash.is_some() { KEY_WITH_PROOF_TAG } else { 1 },
                 &[
                     &key.ephemeral_key,
                     &key.control_commitment,
@@ -101,6 +113,7 @@ impl Header {
             ),
             Seal::Member { key_id } => (2, &[&key_id.0]),
             Seal::Inbox { ephemeral_key } => (3, &[ephemeral_key]),
+            Seal::Membership { key_id } => (MEMBERSHIP_TAG, &[&key_id.0]),
         };
         // A count that does not fit stays above MAX_DEPENDENCIES, so parsing refuses it.
         let dependency_count = u16::try_from(self.dependencies.len()).unwrap_or(u16::MAX);
@@ -110,6 +123,9 @@ impl Header {
         bytes.extend_from_slice(&[self.class as u8, tag]);
         bytes.extend_from_slice(&self.epoch.to_be_bytes());
         bytes.extend(seal_fields.iter().copied().flatten());
+        if let Seal::Key(key) = &self.seal {
+            bytes.extend(key.invitations_hash.iter().flatten());
+        }
         bytes.extend_from_slice(&dependency_count.to_be_bytes());
         bytes.extend(self.dependencies.iter().flat_map(|id| id.0));
         bytes.extend_from_slice(&self.nonce);
@@ -117,7 +133,7 @@ impl Header {
     }
 
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, EnvelopeError> {
-        let Preamble { topic, class, seal_kind, epoch } = Preamble::decode(input)?;
+        let (Preamble { topic, class, seal_kind, epoch }, tag) = Preamble::decode(input)?;
         let seal = match seal_kind {
             SealKind::Root => Seal::Root { control_commitment: take_array(input)? },
             SealKind::Key => Seal::Key(Box::new(KeySeal {
@@ -125,7 +141,13 @@ impl Header {
                 control_commitment: take_array(input)?,
                 content_commitment: take_array(input)?,
                 wraps_hash: take_array(input)?,
+                invitations_hash: (tag == KEY_WITH_PROOF_TAG)
+                    .then(|| take_array(input))
+                    .transpose()?,
             })),
+            SealKind::Member if tag == MEMBERSHIP_TAG => {
+                Seal::Membership { key_id: EventId(take_array(input)?) }
+            }
             SealKind::Member => Seal::Member { key_id: EventId(take_array(input)?) },
             SealKind::Inbox => Seal::Inbox { ephemeral_key: take_array(input)? },
         };
@@ -141,7 +163,9 @@ impl Header {
         let (is_in_epoch_zero, allowed_dependency_counts) = match (&self.seal, self.class) {
             (Seal::Root { .. } | Seal::Inbox { .. }, Class::Control) => (true, 0..=0),
             (Seal::Key(_), Class::Control) => (false, 1..=MAX_DEPENDENCIES),
-            (Seal::Member { .. }, Class::Control) => (false, 0..=MAX_DEPENDENCIES),
+            (Seal::Member { .. } | Seal::Membership { .. }, Class::Control) => {
+                (false, 0..=MAX_DEPENDENCIES)
+            }
             (Seal::Member { .. }, Class::Urgent | Class::Message) => (false, 0..=1),
             (Seal::Member { .. }, Class::Bulk) => (false, 0..=0),
             _ => return Err(EnvelopeError::InvalidField("class")),
@@ -164,8 +188,17 @@ impl Header {
     /// Returns the key event that this event is sealed under, unless it carries its own key.
     pub fn key_id(&self) -> Option<EventId> {
         match self.seal {
-            Seal::Member { key_id } => Some(key_id),
+            Seal::Member { key_id } | Seal::Membership { key_id } => Some(key_id),
             _ => None,
+        }
+    }
+
+    /// Returns true if an author proof follows the header.
+    pub fn has_proof(&self) -> bool {
+        match &self.seal {
+            Seal::Key(key) => key.invitations_hash.is_some(),
+            Seal::Membership { .. } => true,
+            Seal::Root { .. } | Seal::Member { .. } | Seal::Inbox { .. } => false,
         }
     }
 
@@ -187,7 +220,7 @@ pub enum SealKind {
     Root,
     /// [`Seal::Key`].
     Key,
-    /// [`Seal::Member`].
+    /// [`Seal::Member`] or [`Seal::Membership`].
     Member,
     /// [`Seal::Inbox`].
     Inbox,
@@ -209,14 +242,15 @@ pub struct Preamble {
 impl Preamble {
     /// Parses the start of the envelope with ID `id`. The topic is right for a create event too.
     pub fn parse(id: EventId, mut bytes: &[u8]) -> Result<Self, EnvelopeError> {
-        let mut preamble = Self::decode(&mut bytes)?;
+        let (mut preamble, _) = Self::decode(&mut bytes)?;
         if preamble.seal_kind == SealKind::Root {
             preamble.topic = id.into();
         }
         Ok(preamble)
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, EnvelopeError> {
+    /// Returns the preamble and the tag of its seal.
+    fn decode(input: &mut &[u8]) -> Result<(Self, u8), EnvelopeError> {
         let [version] = take_array(input)?;
         if version != FORMAT_VERSION {
             return Err(EnvelopeError::UnsupportedVersion(version));
@@ -226,11 +260,11 @@ impl Preamble {
         let class = *Class::ALL.get(class as usize).ok_or(EnvelopeError::InvalidField("class"))?;
         let seal_kind = match tag {
             0 => SealKind::Root,
-            1 => SealKind::Key,
-            2 => SealKind::Member,
+            1 | KEY_WITH_PROOF_TAG => SealKind::Key,
+            2 | MEMBERSHIP_TAG => SealKind::Member,
             3 => SealKind::Inbox,
             _ => return Err(EnvelopeError::InvalidField("seal")),
         };
-        Ok(Self { topic, class, seal_kind, epoch: Epoch::from_be_bytes(take_array(input)?) })
+        Ok((Self { topic, class, seal_kind, epoch: Epoch::from_be_bytes(take_array(input)?) }, tag))
     }
 }

@@ -123,6 +123,7 @@ impl History {
             control_commitment: self.event_buffer.control_key.commit_to(&header),
             content_commitment: [0; 32],
             wraps_hash: [0; 32],
+            invitations_hash: None,
         }));
         let operation = Operation::Rotate { held_keys, logs, former_logs: Vec::new() };
         let id = self.append_event(&header, ControlBody { author, operation });

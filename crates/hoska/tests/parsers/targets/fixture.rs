@@ -23,6 +23,9 @@ pub(super) struct Event {
     pub(super) envelope: Envelope,
     pub(super) key: [u8; 32],
     pub(super) body: Vec<u8>,
+    /// The signed part of the author proof, or nothing if the event has none.
+    pub(super) statement: Vec<u8>,
+    proof_key: [u8; 32],
     author: DeviceSecrets,
 }
 
@@ -38,11 +41,14 @@ impl Fixture {
         let devices: Vec<DeviceSecrets> = iter_items("devices")
             .map(|device| serde_json::from_value(device["seed"].clone()).unwrap())
             .collect();
+        let create_key = decode_hex(&json["events"][0]["key"]);
         let events: Vec<Event> = iter_items("events")
             .map(|event| Event {
                 envelope: Envelope::parse(decode_hex(&event["envelope"]).into()).unwrap(),
                 key: decode_hex(&event["key"]).try_into().unwrap(),
                 body: decode_hex(&event["body"]),
+                statement: decode_hex(&event["proof_statement"]),
+                proof_key: blake3::derive_key("hoska v1 author proof key", &create_key),
                 author: devices[usize::from(event["name"] == "leave")].clone(),
             })
             .collect();
@@ -69,11 +75,33 @@ impl Event {
         let (header, header_bytes) = (self.envelope.header(), self.envelope.header_bytes());
         let signature =
             self.author.signing_key().sign("hoska v1 event signature", &[header_bytes, body]);
-        let event_key = blake3::keyed_hash(&self.key, &header.nonce);
-        let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, event_key.as_bytes()).unwrap());
-        let (mut buffer, nonce) =
-            ([body, &signature.0].concat(), Nonce::assume_unique_for_key([0; 12]));
-        cipher.seal_in_place_append_tag(nonce, Aad::from(header_bytes), &mut buffer).unwrap();
-        Envelope::assemble(header, &buffer).ok()
+        let ciphertext =
+            encrypt(&self.key, &header.nonce, header_bytes, [body, &signature.0].concat());
+        self.attach_proof(&ciphertext, &self.statement)
     }
+
+    /// Returns the event with `ciphertext`, and with a proof of `statement` if its seal has one.
+    pub(super) fn attach_proof(&self, ciphertext: &[u8], statement: &[u8]) -> Option<Envelope> {
+        let header = self.envelope.header();
+        if !header.has_proof() {
+            return Envelope::assemble(header, ciphertext).ok();
+        }
+        let signed = [self.envelope.header_bytes(), ciphertext].concat();
+        let digest = blake3::derive_key("hoska v1 author proof digest", &signed);
+        let signature = self
+            .author
+            .signing_key()
+            .sign("hoska v1 author proof signature", &[&digest, statement]);
+        let proof =
+            encrypt(&self.proof_key, &digest[..24], &[], [statement, &signature.0].concat());
+        Envelope::assemble_with_proof(header, &proof, ciphertext).ok()
+    }
+}
+
+fn encrypt(key: &[u8; 32], nonce: &[u8], associated_data: &[u8], mut buffer: Vec<u8>) -> Vec<u8> {
+    let event_key = blake3::keyed_hash(key, nonce);
+    let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, event_key.as_bytes()).unwrap());
+    let nonce = Nonce::assume_unique_for_key([0; 12]);
+    cipher.seal_in_place_append_tag(nonce, Aad::from(associated_data), &mut buffer).unwrap();
+    buffer
 }

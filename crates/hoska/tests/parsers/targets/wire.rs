@@ -19,7 +19,10 @@ pub(super) fn list_envelopes() -> Vec<Vec<u8>> {
 
 pub(super) fn parse_envelope(input: &[u8]) -> Option<()> {
     let envelope = Envelope::parse(Bytes::copy_from_slice(input)).ok()?;
-    let rebuilt = Envelope::assemble(envelope.header(), envelope.ciphertext()).unwrap();
+    let rebuilt =
+        Envelope::assemble_with_proof(envelope.header(), envelope.proof(), envelope.ciphertext());
+    let rebuilt =
+        rebuilt.unwrap().with_invitations(&Vec::from_iter(envelope.iter_invitations())).unwrap();
     assert_eq!(rebuilt.with_wraps(envelope.iter_wraps()).as_ref(), Ok(&envelope), "one encoding");
     let trimmed = Envelope::parse(envelope.trim_wraps(WrapHint([0; 4]))).unwrap();
     assert_eq!(trimmed.id(), envelope.id());
