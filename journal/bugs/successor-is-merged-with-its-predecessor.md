@@ -11,6 +11,6 @@ Rank 1. Status: fixed. Found by an independent tester (a model) of the clients.
 **Failed attempts.** Separate keys for a successor duplicated a repeated batch (`clients/keyed_batch_goes_to_another_direct_group`). Comparing only texts duplicated files and positions, and excluding only
 the predecessor let a concurrent group win by its ID. A tester (a model) of the fix found both.
 
-**Left.** The key of a composition does not span a succession.
+**Later.** The key of a composition spans a succession too: see `../separate-compositions.md`.
 
 **Tests.** `successor_of_a_direct_conversation_has_its_own_name_and_idempotency_keys`; `repro/clients/keyed_file_is_repeated_in_a_successor` and `replaced_direct_group_is_selected`.

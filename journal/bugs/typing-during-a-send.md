@@ -16,5 +16,7 @@ with "FirstSecond" during a send now types "Second".
 
 **Cost.** Input behind a pending send is only in the tab until that ends; leaving the page asks first.
 
+**Later.** Returning a refused send to the text field joined messages. It is now a card, and the cost is gone: see `../separate-compositions.md`.
+
 **Tests.** "typing during a send starts a message with the urgency shown"; `repro/web/typing_during_send_*` and
 `second_urgent_message_*`.

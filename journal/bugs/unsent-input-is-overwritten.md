@@ -17,3 +17,5 @@ composition is in use.
 
 **Tests.** Three tests in `interruptions.test.js`; `repro/web/second_window_*`, `restart_on_same_port_*` and
 `direct_conversation_has_two_compositions`.
+
+**Later.** The merge scrambled texts, and is deleted with the token's adoption: see `../separate-compositions.md`.
