@@ -10,10 +10,11 @@ use std::iter::successors;
 use std::ops::Bound::Included;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
 use hoska_wire::frame::StoreId;
 use parking_lot::RwLock;
 
@@ -36,8 +37,13 @@ const MAX_OPEN_FILES: usize = 192;
 const MAX_BUFFERED_ROWS: usize = 2048;
 /// The same while there is no space. Beyond it, the write is attempted anyway.
 const MAX_UNWRITTEN_ROWS: usize = 1 << 18;
-/// A failed write makes fjall unusable until the next start, so none begins without room for a table.
-const MIN_INDEX_SPACE: u64 = MEMTABLE_BYTES;
+/// The defaults of fjall's leveled compaction: the size of a table, and the target of level 1.
+const TABLE_BYTES: u64 = 64 << 20;
+const LEVEL_1_BYTES: u64 = 4 * TABLE_BYTES;
+/// Level 1 at its target, its excess, and the four tables of level 0.
+const MAX_FIRST_MERGE_BYTES: u64 = LEVEL_1_BYTES + TABLE_BYTES + 4 * MEMTABLE_BYTES;
+/// One table, and the ten to twelve that it overlaps in a level that is ten times larger.
+const MAX_DEEP_MERGE_BYTES: u64 = 13 * TABLE_BYTES;
 
 /// The [`Storage`] of a relay process.
 pub struct DiskStorage {
@@ -47,6 +53,8 @@ pub struct DiskStorage {
     /// The newest rows. Digest rows change with every commit, and a scan in an LSM tree would step
     /// over each of their versions; here they are overwritten in place.
     buffered_rows: RwLock<BTreeMap<Vec<u8>, Option<Bytes>>>,
+    /// Whether the index has lacked space since it was opened.
+    has_lacked_space: AtomicBool,
     /// Holds the lock on the store, so it is the last field to be dropped.
     log: SegmentedLog,
 }
@@ -58,7 +66,17 @@ impl DiskStorage {
         check_version(&root.join(VERSION_FILE))?;
         let log = SegmentedLog::open(root)?;
         let (database, index) = open_or_replace_index(root)?;
-        Ok(Self { root: root.to_owned(), database, index, buffered_rows: RwLock::default(), log })
+        let (buffered_rows, has_lacked_space) = Default::default();
+        Ok(Self { root: root.to_owned(), database, index, buffered_rows, has_lacked_space, log })
+    }
+
+    /// Returns what the compactions after the next flush can write. A flush starts two, and their
+    /// inputs are deleted only afterwards. See `journal/index-space.md`.
+    fn estimate_compaction_bytes(&self) -> u64 {
+        let table_bytes = self.index.disk_space();
+        let deep_merge_bytes = if table_bytes > LEVEL_1_BYTES { table_bytes } else { 0 };
+        let first_merge_bytes = table_bytes + table_bytes.min(MEMTABLE_BYTES);
+        first_merge_bytes.min(MAX_FIRST_MERGE_BYTES) + deep_merge_bytes.min(MAX_DEEP_MERGE_BYTES)
     }
 
     fn flush_buffered_rows(&self) -> Result<()> {
@@ -75,14 +93,15 @@ impl DiskStorage {
     }
 
     /// A lack of space leaves a prefix of the writes, like a crash. A rebuild would need more space,
-    /// and reset the ages on which retention depends.
+    /// and reset the ages on which retention depends. A compaction's failure shows only in a later
+    /// write, when the space may have returned. If the cause was damage, it recurs after the restart.
     fn to_write_error(&self, error: fjall::Error) -> StorageError {
-        match self.has_index_space() {
-            Ok(false) => {
-                StorageError::io("write the index on a full disk")(io::Error::other(error))
-            }
-            _ => self.invalidate_index(&error),
+        if matches!(self.has_index_space(), Ok(false))
+            || self.has_lacked_space.load(Ordering::Relaxed)
+        {
+            return StorageError::io("write the index on a full disk")(io::Error::other(error));
         }
+        self.invalidate_index(&error)
     }
 }
 
@@ -218,8 +237,12 @@ impl Storage for DiskStorage {
         }
     }
 
+    /// A failed flush or compaction makes fjall unusable until the next start, so no write begins
+    /// without space for both.
     fn has_index_space(&self) -> Result<bool> {
-        Ok(self.get_free_bytes()? >= MIN_INDEX_SPACE)
+        let has_space = self.get_free_bytes()? >= MEMTABLE_BYTES;
+        self.has_lacked_space.fetch_or(!has_space, Ordering::Relaxed);
+        Ok(has_space)
     }
 
     fn flush_index(&self) -> Result<()> {
@@ -240,12 +263,12 @@ impl Storage for DiskStorage {
     }
 
     fn scan_index(&self, first: &[u8], last: &[u8], visit: Visitor) -> Result<()> {
-        // The iterator is a snapshot. Taking it under the lock makes both sources agree.
+        // `Keyspace::range` would show later writes. The lock makes both sources agree.
         let (buffered, stored) = {
             let rows = self.buffered_rows.read();
             let range = rows.range::<[u8], _>((Included(first), Included(last)));
             let buffered: Vec<_> = range.map(|(key, value)| (key.clone(), value.clone())).collect();
-            (buffered, self.index.range(first..=last))
+            (buffered, self.database.snapshot().range(&self.index, first..=last))
         };
         let mut buffered = buffered.into_iter().peekable();
         let mut visit = |key: &[u8], value: Option<&[u8]>| {
@@ -285,7 +308,8 @@ impl Storage for DiskStorage {
     fn get_free_bytes(&self) -> Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)
             .map_err(|error| StorageError::io("read the free space")(error.into()))?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        Ok(free_bytes.saturating_sub(self.estimate_compaction_bytes()))
     }
 }
 
@@ -310,6 +334,104 @@ mod tests {
             assert!(!is_damage(&fjall::Error::Storage(io::Error::from(errno).into())));
         }
         assert!(is_damage(&fjall::Error::Io(ErrorKind::UnexpectedEof.into())));
+    }
+
+    #[test]
+    fn scan_does_not_show_rows_that_are_written_during_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = DiskStorage::open(directory.path()).unwrap();
+        let write_rows = |keys: &[u8], value: &'static [u8]| {
+            let rows = keys.iter().map(|&key| (vec![key], Some(Bytes::from(value))));
+            storage.write_index(rows.collect()).unwrap();
+            storage.sync_index().unwrap();
+        };
+        write_rows(&[1, 2, 3, 4, 6, 8], b"old");
+        let mut rows = Vec::new();
+        let mut visit = |key: &[u8], value: &[u8]| {
+            write_rows(&[7, 8], b"new");
+            rows.push((key[0], value.to_vec()));
+            ControlFlow::Continue(())
+        };
+        storage.scan_index(&[0], &[9], &mut visit).unwrap();
+        assert_eq!(rows, [1, 2, 3, 4, 6, 8].map(|key| (key, b"old".to_vec())));
+    }
+
+    /// Returns the allocated bytes of the files below `path`, except those that are deleted meanwhile.
+    fn measure_directory(path: &Path) -> u64 {
+        let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
+            metadata => metadata.map_or(0, |it| std::os::unix::fs::MetadataExt::blocks(&it) * 512),
+        };
+        fs::read_dir(path).into_iter().flatten().flatten().map(measure_entry).sum()
+    }
+
+    /// Returns rows of 1 KiB whose keys are spread like event IDs.
+    fn build_rows(numbers: impl Iterator<Item = u64>) -> Vec<(Vec<u8>, Option<Bytes>)> {
+        let keys = numbers.map(|number| blake3::hash(&number.to_be_bytes()).as_bytes().to_vec());
+        keys.map(|key| (key, Some(Bytes::from_static(&[0; 1000])))).collect()
+    }
+
+    /// `HOSKA_INDEX_MIB` sets the size of the index, so that deeper levels can be measured.
+    #[test]
+    fn flush_and_its_compactions_fit_the_space_that_a_write_requires() {
+        let index_mib = std::env::var("HOSKA_INDEX_MIB").map_or(80, |it| it.parse().unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let storage = DiskStorage::open(directory.path()).unwrap();
+        let tables = storage.index.path();
+        let mut row_numbers = 0..;
+        while storage.index.disk_space() < index_mib << 20 {
+            let required_bytes = MEMTABLE_BYTES + storage.estimate_compaction_bytes();
+            let initial_bytes = measure_directory(tables);
+            storage.write_index(build_rows(row_numbers.by_ref().take(12_000))).unwrap();
+            let compaction_count = storage.database.compactions_completed();
+            storage.index.rotate_memtable().unwrap();
+            let mut peak_bytes = 0;
+            while storage.database.compactions_completed() < compaction_count + 2 {
+                peak_bytes = peak_bytes.max(measure_directory(tables));
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            let written_bytes = peak_bytes.saturating_sub(initial_bytes);
+            println!("{:?}", [initial_bytes, written_bytes, required_bytes].map(|it| it >> 20));
+            assert!(written_bytes <= required_bytes, "{written_bytes} > {required_bytes}");
+        }
+    }
+
+    /// Runs itself again in a new mount namespace, with a small file system as `TMPDIR`.
+    #[test]
+    #[ignore = "needs unshare and the right to create a mount namespace"]
+    fn index_that_fills_its_disk_stays_usable() {
+        const NAMESPACE_VARIABLE: &str = "HOSKA_TEST_IN_NAMESPACE";
+        let directory = tempfile::tempdir().unwrap();
+        if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
+            let script = "mount -t tmpfs -o size=150m tmpfs \"$TMPDIR\" \
+                && exec \"$0\" --ignored index_that_fills_its_disk_stays_usable";
+            let mut command = std::process::Command::new("unshare");
+            command.args(["--mount", "--map-root-user", "sh", "-c", script]);
+            command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1");
+            return assert!(command.env("TMPDIR", directory.path()).status().unwrap().success());
+        }
+        let (storage, mut row_numbers) = (DiskStorage::open(directory.path()).unwrap(), 0..);
+        while storage.has_index_space().unwrap() {
+            storage.write_index(build_rows(row_numbers.by_ref().take(MAX_BUFFERED_ROWS))).unwrap();
+            while storage.database.outstanding_flushes() + storage.index.sealed_memtable_count() > 0 {
+                std::thread::yield_now();
+            }
+        }
+        while storage.database.active_compactions() > 0 {
+            std::thread::yield_now();
+        }
+        storage.sync_index().unwrap();
+    }
+
+    #[test]
+    fn failure_after_a_lack_of_space_keeps_the_index() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = DiskStorage::open(directory.path()).unwrap();
+        for has_lacked_space in [true, false] {
+            storage.has_lacked_space.store(has_lacked_space, Ordering::Relaxed);
+            storage.to_write_error(fjall::Error::Poisoned);
+            assert_eq!(directory.path().join(REBUILD_FILE).exists(), !has_lacked_space);
+        }
     }
 
     #[test]

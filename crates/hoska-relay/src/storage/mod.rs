@@ -110,6 +110,6 @@ pub trait Storage: Send + Sync {
     /// Makes the next start rebuild the index, and returns the error with which to stop.
     fn invalidate_index(&self, cause: &dyn Display) -> StorageError;
 
-    /// Returns the space that is left for the log and the index.
+    /// Returns the space that is left for the log and the index, beyond what compaction needs.
     fn get_free_bytes(&self) -> Result<u64>;
 }
