@@ -285,6 +285,56 @@ fn build_box(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {
     [&u32::try_from(content.len() + 8).unwrap().to_be_bytes()[..], name, &content].concat()
 }
 
+/// Returns a HEIF file whose only item has the type `jpeg`, and is stored in `extents` in reverse order.
+fn build_heif_with_jpeg(brands: &[u8], extents: &[&[u8]]) -> Vec<u8> {
+    let file_type = build_box(b"ftyp", &[brands]);
+    let data = Vec::from_iter(extents.iter().rev().copied());
+    let mut end = file_type.len() + 8 + extents.concat().len();
+    let mut locations = vec![0, 0, 0, 0, 0x44, 0, 0, 1, 0, 1, 0, 0, 0, extents.len() as u8];
+    for extent in extents {
+        end -= extent.len();
+        locations.extend([end, extent.len()].map(|it| (it as u32).to_be_bytes()).concat());
+    }
+    let entry = build_box(b"infe", &[b"\x02\0\0\0\0\x01\0\0jpeg\0"]);
+    let items = build_box(b"iinf", &[&[0, 0, 0, 0, 0, 1], &entry]);
+    let properties = build_box(b"iprp", &[&build_box(b"ipco", &[])]);
+    let meta =
+        build_box(b"meta", &[&[0; 4], &items, &properties, &build_box(b"iloc", &[&locations])]);
+    [file_type, build_box(b"mdat", &data), meta].concat()
+}
+
+#[test]
+fn jpeg_item_of_a_heif_file_keeps_its_image_and_loses_its_metadata() {
+    let (original, mut stripped) = (read_fixture("photo.jpg"), read_fixture("stripped/photo.jpg"));
+    stripped.resize(original.len(), 0);
+    for brands in [b"heix\0\0\0\0mif1", b"jpeg\0\0\0\0mif1"] {
+        for extent_length in [original.len(), original.len() / 3] {
+            let [file, expected] = [&original, &stripped].map(|image| {
+                build_heif_with_jpeg(brands, &Vec::from_iter(image.chunks(extent_length)))
+            });
+            assert!(strip_metadata(&file).unwrap() == expected);
+        }
+    }
+}
+
+#[test]
+fn data_after_the_last_box_is_removed() {
+    for name in ["photo.heic", "photo.avif", "video.mp4", "video.mov"] {
+        for trailer in [&b"\0"[..], b"\xff\xff\xff", b"SECRET position, then SEFT"] {
+            let stripped = strip_metadata(&[&read_fixture(name), trailer].concat()).unwrap();
+            assert!(stripped == read_fixture(&format!("stripped/{name}")), "{name}");
+        }
+    }
+}
+
+#[test]
+fn zeros_between_jpeg_segments_are_removed() {
+    let mut file = read_fixture("photo.jpg");
+    let end = 4 + usize::from(u16::from_be_bytes([file[4], file[5]]));
+    file.splice(end..end, [0; 3]);
+    assert!(strip_metadata(&file).unwrap() == read_fixture("stripped/photo.jpg"));
+}
+
 #[test]
 fn quicktime_file_is_stripped_whichever_box_is_first() {
     for name in [b"free", b"skip", b"pnot", b"uuid"] {

@@ -30,21 +30,37 @@ impl MediaBox {
 pub(super) fn list_boxes(bytes: &[u8], range: Range<usize>) -> Option<Vec<MediaBox>> {
     let (mut start, mut boxes) = (range.start, Vec::new());
     while !matches!(bytes.get(start..range.end)?, [] | [0, 0, 0, 0]) {
-        let mut reader = Reader(&bytes[start..range.end]);
-        let (length, name) = (reader.read_integer(4)?, reader.read_bytes(4)?.try_into().ok()?);
-        let length = match length {
-            0 => range.end - start,
-            1 => reader.read_integer(8)?,
-            length => length,
-        };
-        let content = range.end - reader.0.len()..start.checked_add(length)?;
-        if content.end < content.start || content.end > range.end || boxes.len() == MAX_BOX_COUNT {
-            return None;
-        }
-        boxes.push(MediaBox { name, start, content: content.clone() });
-        start = content.end;
+        let media_box =
+            read_box(bytes, start..range.end).filter(|_| boxes.len() < MAX_BOX_COUNT)?;
+        start = media_box.content.end;
+        boxes.push(media_box);
     }
     Some(boxes)
+}
+
+/// Reads the box at the start of `range`, unless it exceeds that.
+fn read_box(bytes: &[u8], range: Range<usize>) -> Option<MediaBox> {
+    let mut reader = Reader(&bytes[range.clone()]);
+    let (length, name) = (reader.read_integer(4)?, reader.read_bytes(4)?.try_into().ok()?);
+    let length = match length {
+        0 => range.len(),
+        1 => reader.read_integer(8)?,
+        length => length,
+    };
+    let content = range.end - reader.0.len()..range.start.checked_add(length)?;
+    let is_valid = content.start <= content.end && content.end <= range.end;
+    is_valid.then_some(MediaBox { name, start: range.start, content })
+}
+
+/// Returns the file without the padding or the vendor's data that follows its last box. A media box
+/// that is cut short stays, so that the file is refused as damaged.
+pub(super) fn remove_trailer(bytes: &[u8]) -> &[u8] {
+    let mut end = 0;
+    while let Some(media_box) = read_box(bytes, end..bytes.len()) {
+        end = media_box.content.end;
+    }
+    let name = bytes[end..].get(4..8).unwrap_or_default();
+    if MEDIA_BOXES.iter().any(|media_name| name == *media_name) { bytes } else { &bytes[..end] }
 }
 
 pub(super) fn find_box<'a>(boxes: &'a [MediaBox], name: &[u8; 4]) -> Option<&'a MediaBox> {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Reader;
-use super::boxes::{MediaBox, find_box, list_boxes, strip_top_level};
+use super::boxes::{MediaBox, find_box, list_boxes, remove_trailer, strip_top_level};
+use super::jpeg::strip_jpeg;
 use super::tiff::reduce_exif;
 use super::tracks::has_only_media_tracks;
 
@@ -12,13 +13,28 @@ use super::tracks::has_only_media_tracks;
 const EMPTY_EXIF: &[u8] = b"MM\0\x2a\0\0\0\x08\0\0\0\0\0\0";
 const EMPTY_XMP: &[u8] = b"<x:xmpmeta xmlns:x=\"adobe:ns:meta/\"></x:xmpmeta>";
 
+/// The brands of HEIF's structure, one of which every file lists, and those of its common codecs.
+const BRANDS: [&[u8]; 11] = [
+    b"heic", b"heix", b"heim", b"heis", b"hevc", b"hevx", b"mif1", b"mif2", b"msf1", b"avif",
+    b"avis",
+];
+
 /// A part of an item's data.
 struct Extent {
     item_id: usize,
     range: Range<usize>,
 }
 
+/// Returns whether the major brand or a compatible one is that of HEIF.
+pub(super) fn has_heif_brand(bytes: &[u8]) -> bool {
+    let mut reader = Reader(bytes);
+    let file_type = reader.read_integer(4).and_then(|length| bytes.get(4..length.min(bytes.len())));
+    let brands = file_type.and_then(|file_type| file_type.strip_prefix(b"ftyp"));
+    brands.unwrap_or_default().chunks(4).any(|brand| BRANDS.contains(&brand))
+}
+
 pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
+    let bytes = remove_trailer(bytes);
     let (mut boxes, mut output) = (list_boxes(bytes, 0..bytes.len())?, bytes.to_vec());
     let meta = boxes.remove(boxes.iter().position(|it| &it.name == b"meta")?);
     strip_top_level(bytes, &boxes, &mut output)?;
@@ -27,6 +43,7 @@ pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
 
     let item_types = read_item_types(bytes, find_box(&children, b"iinf")?)?;
     let mut extents = read_extents(bytes, &children)?;
+    strip_jpeg_items(&extents, &item_types, &mut output)?;
     extents.sort_by_key(|extent| extent.range.start);
     // Without tracks, data that belongs to no item is an appended video or a stale copy.
     if find_box(&boxes, b"moov").is_none() {
@@ -41,8 +58,6 @@ pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
             b"Exif" => (reduce_exif_item(data), 0),
             b"mime" => (EMPTY_XMP.to_vec(), b' '),
             b"uri " => (Vec::new(), 0),
-            // The item is a JPEG file, which can have its own metadata.
-            b"jpeg" => return None,
             _ => continue,
         };
         erased_end = erased_end.max(range.end);
@@ -52,6 +67,30 @@ pub(super) fn strip_heif(bytes: &[u8]) -> Option<Vec<u8>> {
         }
     }
     Some(output)
+}
+
+/// Each such item is a JPEG file with its own metadata, and is padded to its original length.
+/// `extents` must be in the order of the item locations.
+fn strip_jpeg_items(
+    extents: &[Extent],
+    item_types: &BTreeMap<usize, &[u8]>,
+    output: &mut [u8],
+) -> Option<()> {
+    // Items can overlap, so their total length needs a bound.
+    let mut remaining_length = output.len();
+    let items = extents.chunk_by(|first, second| first.item_id == second.item_id);
+    for item in items.filter(|item| item_types.get(&item[0].item_id) == Some(&&b"jpeg"[..])) {
+        let mut image = Vec::new();
+        for Extent { range, .. } in item {
+            remaining_length = remaining_length.checked_sub(range.len())?;
+            image.extend(&output[range.clone()]);
+        }
+        let mut stripped = strip_jpeg(&image).filter(|it| it.len() <= image.len())?.into_iter();
+        for Extent { range, .. } in item {
+            output[range.clone()].fill_with(|| stripped.next().unwrap_or(0));
+        }
+    }
+    Some(())
 }
 
 /// The item starts with the offset of its TIFF header.
@@ -68,6 +107,11 @@ fn erase_descriptions(bytes: &[u8], children: &[MediaBox], output: &mut [u8]) ->
     for media_box in children.iter().chain(&properties) {
         if matches!(&media_box.name, b"xml " | b"udta" | b"udes" | b"crtt" | b"mdft") {
             media_box.erase(output);
+        }
+        // The first segments of JPEG items. Their data continues these, so there is no room for padding.
+        let content = &bytes[media_box.content.clone()];
+        if &media_box.name == b"jpgC" && strip_jpeg(content)? != content {
+            return None;
         }
     }
     children.iter().filter(|child| &child.name == b"uuid").for_each(|child| child.erase(output));

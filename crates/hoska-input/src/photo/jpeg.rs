@@ -21,7 +21,8 @@ const JFIF_HEADER_LENGTH: usize = 12;
 pub(super) fn strip_jpeg(bytes: &[u8]) -> Option<Vec<u8>> {
     let (mut reader, mut output) = (Reader(bytes), Vec::with_capacity(bytes.len()));
     while !reader.0.is_empty() {
-        // Any marker may follow fill bytes.
+        // Some encoders pad a segment with zeros, which decoders skip. Any marker may follow fill bytes.
+        reader.read_bytes(reader.0.iter().position(|&byte| byte != 0)?)?;
         let prefix_length = reader.0.iter().position(|&byte| byte != 0xff).filter(|&it| it > 0)?;
         let marker = *reader.read_bytes(prefix_length + 1)?.last()?;
         if matches!(marker, START_OF_IMAGE | END_OF_IMAGE) {

@@ -29,10 +29,6 @@ const FIRST_BOXES: [&[u8]; 15] = [
     b"ftyp", b"moov", b"mdat", b"wide", b"free", b"skip", b"junk", b"pnot", b"PICT", b"uuid",
     b"udta", b"meta", b"styp", b"sidx", b"moof",
 ];
-const HEIF_BRANDS: [&[u8]; 11] = [
-    b"heic", b"heix", b"heim", b"heis", b"hevc", b"hevx", b"mif1", b"mif2", b"msf1", b"avif",
-    b"avis",
-];
 
 /// The packets of a transport stream: plain, with AVCHD's time stamp, and with error correction.
 const PACKET_LENGTHS: [usize; 3] = [188, 192, 204];
@@ -104,7 +100,7 @@ fn detect_format(bytes: &[u8]) -> Option<(&'static str, Option<Stripper>)> {
         }
         // The length of the first box, which no text starts with.
         [0, ..] if FIRST_BOXES.iter().any(|name| has_text(4, name)) => {
-            match has_text(4, b"ftyp") && HEIF_BRANDS.iter().any(|brand| has_text(8, brand)) {
+            match heif::has_heif_brand(bytes) {
                 true => ("HEIF", Some(heif::strip_heif)),
                 // Cameras have their own brands.
                 false => ("MP4", Some(tracks::strip_video)),

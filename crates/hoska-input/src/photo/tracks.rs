@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::Reader;
-use super::boxes::{MediaBox, find_box, list_boxes, strip_top_level};
+use super::boxes::{MediaBox, find_box, list_boxes, remove_trailer, strip_top_level};
 use super::tiff::EXIF_IDENTIFIER;
 
 /// The handler types of video, sound, image sequences and their alpha or depth planes.
@@ -21,6 +21,7 @@ struct Chunk {
 
 /// Keeps only the video and sound tracks, and only the data that their sample tables reference.
 pub(super) fn strip_video(bytes: &[u8]) -> Option<Vec<u8>> {
+    let bytes = remove_trailer(bytes);
     let (boxes, mut output) = (list_boxes(bytes, 0..bytes.len())?, bytes.to_vec());
     strip_top_level(bytes, &boxes, &mut output)?;
     let movie = list_children(bytes, &boxes, &[b"moov"])?;
