@@ -14,6 +14,7 @@ mod groups;
 mod identity;
 mod input;
 mod invitees;
+mod logging;
 mod lookup;
 mod message_printer;
 mod messages;
@@ -28,14 +29,11 @@ mod status;
 mod storage;
 mod transfer;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use hoska::{Error, ErrorCode};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use self::output::Output;
 
@@ -131,17 +129,19 @@ pub fn run() -> ExitCode {
         Command::Device(_) | Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_))
     );
     let default_level = if is_daemon { LevelFilter::INFO } else { LevelFilter::ERROR };
-    start_logging(log_level.unwrap_or(default_level));
+    let logging = logging::start_logging(log_level.unwrap_or(default_level), is_daemon);
 
     let output = Output::new(json);
-    match command.run(output) {
+    let exit_code = match logging.map_err(Error::from).and_then(|()| command.run(output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             let exit_code = get_exit_code(error.code);
             output.print_error(error);
             exit_code.into()
         }
-    }
+    };
+    logging::flush_log();
+    exit_code
 }
 
 impl Command {
@@ -182,18 +182,6 @@ impl Command {
             }
         }
     }
-}
-
-fn start_logging(level: LevelFilter) {
-    // Below `warn`, libraries report routine work, and some dump the token and message bodies.
-    let library_level = level.min(LevelFilter::WARN);
-    let filter = Targets::new().with_default(library_level).with_target("hoska", level);
-    // On a machine with many cores, this module warns at each start that its cache is small.
-    let filter = filter.with_target("lsm_tree::tree", level.min(LevelFilter::ERROR));
-    let format = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    tracing_subscriber::registry().with(format).with(filter).init();
 }
 
 /// clap also exits with 2 for invalid arguments.

@@ -8,6 +8,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::bidirectional::isolate_directions;
+use super::logging::LogWriter;
 
 /// Prints results as text or as JSON.
 #[derive(Clone, Copy)]
@@ -109,7 +110,7 @@ pub fn abbreviate_id(id: impl Display) -> impl Display {
 
 fn write_stderr(line: &str) {
     // There is nowhere to report a failure of standard error.
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = LogWriter.write_all(format!("{line}\n").as_bytes());
 }
 
 /// Control characters, line separators, and the characters that reorder the rest of a line.

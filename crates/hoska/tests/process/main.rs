@@ -16,6 +16,7 @@ mod extensions;
 mod files;
 mod formats;
 mod leaks;
+mod logging;
 mod losses;
 mod malformed;
 mod membership;
