@@ -147,7 +147,7 @@ async fn send_request<T>(
     let timeout = if is_status { STATUS_TIMEOUT } else { PUBLISH_TIMEOUT };
     let exchange = async {
         let mut stream =
-            connect_to_relay(relay, ADMIN_PROTOCOL, &network.credential.key, timeout).await?;
+            connect_to_relay(relay, &[ADMIN_PROTOCOL], &network.credential.key, timeout).await?;
         stream.write_all(&network.credential.signature.0).await?;
         write_frame(&mut stream, &request).await?;
         read_frame(&mut stream).await

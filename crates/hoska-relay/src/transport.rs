@@ -1,6 +1,7 @@
 //! Outgoing TLS connections, and single frames on an asynchronous stream.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -15,17 +16,18 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-/// Opens a connection to `relay` for the ALPN name `protocol`. The TCP and TLS handshakes each take
-/// a round trip, and each has `handshake_timeout`.
+/// Opens a connection to `relay` that offers the ALPN names `protocols`. The TCP and TLS handshakes
+/// each take a round trip, and each has `handshake_timeout`.
 pub(crate) async fn connect_to_relay(
     relay: &RelayEntry,
-    protocol: &[u8],
+    protocols: &[&[u8]],
     client_key: &SigningKey,
     handshake_timeout: Duration,
 ) -> io::Result<TlsStream<TcpStream>> {
     let socket = timeout(handshake_timeout, tcp::connect(&relay.address)).await??;
-    let connector =
-        TlsConnector::from(tls::build_client_config_for(protocol, client_key, relay.id));
+    let mut config = Arc::unwrap_or_clone(tls::build_client_config(client_key, relay.id));
+    config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+    let connector = TlsConnector::from(Arc::new(config));
     let stream =
         timeout(handshake_timeout, connector.connect(tls::get_server_name(), socket)).await??;
     tcp::record_handshake(&relay.address);

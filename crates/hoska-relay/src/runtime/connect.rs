@@ -27,8 +27,10 @@ use super::dispatch::Mailboxes;
 use super::event_loop::Command;
 use super::handshake_queue::{HandshakeQueue, Permit};
 use super::handshake_table::{HandshakeId, HandshakeTable};
+use super::instances::{Instances, is_instance_name};
 use super::operator::OperatorRequests;
 use super::stream::TlsStream;
+use super::watchdog::Watchdog;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
 use crate::context::Context;
@@ -92,11 +94,13 @@ struct ListenerState {
 pub(super) struct Connector {
     pub context: Arc<Context>,
     pub mailboxes: Arc<Mailboxes>,
+    pub instances: Arc<Instances>,
+    pub watchdog: Arc<Watchdog>,
 }
 
 impl Connector {
     pub async fn accept_connections(self, listener: TcpListener, socket_limit: usize) {
-        let protocols = [DEVICE_PROTOCOL, PEER_PROTOCOL, ADMIN_PROTOCOL];
+        let protocols = [DEVICE_PROTOCOL, PEER_PROTOCOL, &self.instances.own_name, ADMIN_PROTOCOL];
         let state = Arc::new(ListenerState {
             config: tls::build_server_config(&self.context.key, &protocols),
             queue: HandshakeQueue::new(self.context.shard_count),
@@ -165,6 +169,8 @@ impl Connector {
             self.report_incompatible_link(name.escape_ascii());
         }
         drop(protocols);
+        let instance_name = (start.client_hello().alpn())
+            .and_then(|mut names| names.find(|name| is_instance_name(name)).map(Vec::from));
         let mut next_byte = [0];
         state.handshakes.lock().set_waiting(id, false);
         let permit = tokio::select! {
@@ -181,16 +187,47 @@ impl Connector {
         if protocol == Some(ADMIN_PROTOCOL) {
             return self.serve_operator(stream, &state.operator_requests).await;
         }
+        if protocol.is_some_and(is_instance_name) {
+            return Ok(());
+        }
         let is_relay = protocol == Some(PEER_PROTOCOL);
         let (socket, session) = stream.into_inner();
         let stream = TlsStream::new(socket, session)?;
         if is_relay {
-            self.mailboxes.router.send(Command::Adopt(stream));
+            self.adopt_link(stream, instance_name).await?;
         } else {
             let index =
                 state.device_count.fetch_add(1, Ordering::Relaxed) % self.mailboxes.shards.len();
             self.mailboxes.shards[index].send(Command::Adopt(stream));
         }
+        Ok(())
+    }
+
+    /// The router prefers a relay's newest link, so a connection that would replace one is refused if
+    /// another process answers at the directory address. `instance_name` is that of a dialing peer.
+    async fn adopt_link(
+        &self,
+        mut stream: TlsStream,
+        instance_name: Option<Vec<u8>>,
+    ) -> io::Result<()> {
+        let (token, has_link) = self.instances.acquire_token(stream.peer_key);
+        let topology = self.mailboxes.topology.borrow().clone();
+        if let Some(name) = instance_name.filter(|_| has_link)
+            && let Some(relay) = topology.directory().find_relay(&stream.peer_key)
+            && let protocols = [&name, ADMIN_PROTOCOL]
+            && let Ok(probe) =
+                connect_to_relay(relay, &protocols, &self.context.key, DIAL_TIMEOUT).await
+            && probe.get_ref().1.alpn_protocol() != Some(&name)
+        {
+            let count = self.instances.refusal_count.fetch_add(1, Ordering::Relaxed) + 1;
+            if count.is_power_of_two() {
+                let source = stream.socket.peer_addr()?.ip();
+                tracing::warn!(count, relay = %relay.id, listed = relay.address, %source, "refused a second process with a relay's key; stop it");
+            }
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        stream.link_token = Some(token);
+        self.mailboxes.router.send(Command::Adopt(stream));
         Ok(())
     }
 
@@ -224,13 +261,13 @@ impl Connector {
     async fn dial_relay(self, id: RelayId) -> io::Result<()> {
         let topology = self.mailboxes.topology.borrow().clone();
         let relay = topology.directory().find_relay(&id).ok_or(ErrorKind::NotFound)?;
-        let stream = connect_to_relay(relay, PEER_PROTOCOL, &self.context.key, DIAL_TIMEOUT).await;
+        let protocols = [PEER_PROTOCOL, &self.instances.own_name];
+        let stream = connect_to_relay(relay, &protocols, &self.context.key, DIAL_TIMEOUT).await;
         let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) = cause {
             self.report_incompatible_link(format_args!("another at {}", relay.address));
         }
         let (socket, session) = stream?.into_inner();
-        self.mailboxes.router.send(Command::Adopt(TlsStream::new(socket, session)?));
-        Ok(())
+        self.adopt_link(TlsStream::new(socket, session)?, None).await
     }
 }

@@ -12,6 +12,7 @@ use super::mailbox::PollMailbox;
 use super::pacer::Pacer;
 use super::send_limit::{MAX_LIVE_CHUNK_LENGTH, MAX_UNSENT_LENGTH, MIN_UNSENT_LENGTH, SendLimit};
 use super::stream::TlsStream;
+use super::watchdog::StepTimer;
 use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -91,7 +92,7 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    pub fn run(mut self) -> io::Result<()> {
+    pub fn run(mut self, timer: &StepTimer) -> io::Result<()> {
         let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
         loop {
             let now = self.dispatcher.get_time();
@@ -112,7 +113,7 @@ impl<E: Endpoint> EventLoop<E> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let now = self.dispatcher.get_time();
+            let (now, _step) = (self.dispatcher.get_time(), timer.start_step());
             events.iter().for_each(|event| self.handle_readiness(event, now));
             self.mailbox.receive(&mut commands);
             commands.drain(..).for_each(|command| self.handle_command(command, now));

@@ -5,7 +5,9 @@ mod dispatch;
 mod event_loop;
 mod handshake_queue;
 mod handshake_table;
+mod http;
 mod http_listener;
+mod instances;
 mod mailbox;
 mod operator;
 mod pacer;
@@ -16,6 +18,7 @@ mod tcp_state;
 mod threads;
 mod transfer;
 mod uplink;
+mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;
@@ -26,12 +29,13 @@ use std::sync::Arc;
 use hoska_wire::RelayId;
 use hoska_wire::frame::StoreId;
 use rustix::process::{Resource, Rlimit};
-use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::connect::{Connector, HandshakePool};
+use self::instances::Instances;
 use self::threads::Threads;
+use self::watchdog::Watchdog;
 use crate::config::{Limits, RelayConfig};
 use crate::context::{Confirmation, Context};
 use crate::endpoint::Time;
@@ -107,36 +111,37 @@ pub async fn serve(
     let context = Context::new(key, config.limits, shard_count.min(MAX_SHARD_COUNT));
     *context.directory_confirmation.lock() = confirmation;
 
-    let arguments = (context.clone(), topology.clone(), config.data_dir.clone());
+    let data_dir = config.data_dir.clone();
+    let disk = tokio::task::spawn_blocking(move || DiskStorage::open(&data_dir));
+    let disk = Arc::new(disk.await.map_err(|_| ServeError::Panic)??);
+    let store = Store::new(disk, StoreId(rand::random()));
+    // Indexing the log can take hours, in which a supervisor must not take the relay for dead.
+    let (mut tasks, watchdog) = (JoinSet::new(), Arc::<Watchdog>::default());
+    if let Some(address) = config.metrics_address {
+        let listener = http::bind_listener(address).await?;
+        tasks.spawn(http::serve_http(listener, context.clone(), watchdog.clone()));
+    }
+    let arguments = (context.clone(), topology.clone());
     let recovery = tokio::task::spawn_blocking(move || {
-        let (context, topology, data_dir) = arguments;
-        let store = Store::new(Arc::new(DiskStorage::open(&data_dir)?), StoreId(rand::random()));
+        let (context, topology) = arguments;
         Ok::<_, StorageError>((store.clone(), Replica::open(context, topology, store, Time::ZERO)?))
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;
     let listener = connect::bind_listener(&pool_handle, config.listen_address)?;
-    // Metrics are unauthenticated, so their socket has only the family that the operator has named.
-    let metrics_listener = match config.metrics_address {
-        Some(address) => Some(
-            TcpListener::bind(address)
-                .await
-                .map_err(|source| ServeError::Listen { address, source })?,
-        ),
-        None => None,
-    };
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);
-    let mut threads = Threads::start(&context, &topology, storage, dial_sender)?;
-    let connector = Connector { context: context.clone(), mailboxes: threads.mailboxes.clone() };
-    let mut tasks = JoinSet::new();
+    let mut threads = Threads::start(&context, &topology, storage, dial_sender, &watchdog)?;
+    let connector = Connector {
+        context: context.clone(),
+        mailboxes: threads.mailboxes.clone(),
+        instances: Arc::new(Instances::new()),
+        watchdog,
+    };
     tasks.spawn_on(connector.clone().accept_connections(listener, socket_limit), &pool_handle);
     tasks.spawn(connector.clone().dial_relays(dial_receiver));
     tasks.spawn(connector.clone().reload_directory(config.directory_file.clone()));
     tasks.spawn(connector.save_directories(config.data_dir, config.directory_file));
-    if let Some(listener) = metrics_listener {
-        tasks.spawn(operator::serve_http(listener, context.clone()));
-    }
     tracing::info!(relay = %context.id, address = %config.listen_address, "relay is listening");
 
     let result = tokio::select! {

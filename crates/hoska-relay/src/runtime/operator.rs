@@ -1,4 +1,4 @@
-//! What a relay does for its operator: status requests, directory files and the HTTP endpoints.
+//! What a relay does for its operator: status requests and directory files.
 
 use std::collections::HashMap;
 use std::io;
@@ -6,23 +6,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{StatusCode, header};
-use axum::routing::get;
 use hoska_net::tls;
 use hoska_wire::SignedDirectory;
 use hoska_wire::signature::{PublicKey, Signature};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
 use super::connect::Connector;
 use super::event_loop::Command;
-use super::http_listener::BoundedListener;
 use super::{PRESUMED_MARKER_FILE, SAVED_DIRECTORY_FILE, get_newest_path};
 use crate::admin::{AdminRequest, AdminResponse};
-use crate::context::{Confirmation, Context};
+use crate::context::Confirmation;
 use crate::files::{self, FileError};
 use crate::message::RouterInput;
 use crate::topology::Topology;
@@ -30,7 +27,6 @@ use crate::transport::{read_frame, write_frame};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Any credential may make requests, and each can buffer a frame in both directions.
 const MAX_REQUESTS_PER_CREDENTIAL: usize = 16;
 
@@ -67,7 +63,7 @@ impl Connector {
             return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop);
         };
         let response = match read_frame(&mut stream).await? {
-            AdminRequest::Status => AdminResponse::Status(self.context.get_status()),
+            AdminRequest::Status => AdminResponse::Status(self.watchdog.get_status(&self.context)),
             AdminRequest::Publish(directory) => {
                 let is_operator = credential.as_ref() == Some(topology.operator_key());
                 self.adopt_directory(directory, is_operator).await
@@ -105,7 +101,7 @@ impl Connector {
         if is_save_due && !self.context.saved_directory.lock().1 {
             return AdminResponse::DirectoryNotSaved;
         }
-        AdminResponse::Status(self.context.get_status())
+        AdminResponse::Status(self.watchdog.get_status(&self.context))
     }
 
     /// Submits the contents of `path` whenever they change.
@@ -189,26 +185,4 @@ fn copy_directory(topology: &Topology, directory_file: &Path) -> bool {
                 tracing::warn!(%error, "cannot copy the directory; update directory_file before emptying data_dir");
             })
             .is_ok()
-}
-
-pub(super) async fn serve_http(listener: TcpListener, context: Arc<Context>) {
-    let registry = Arc::new(context.metrics.build_registry());
-    let get_metrics = async move || {
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .map(|()| ([(header::CONTENT_TYPE, OPENMETRICS_TYPE)], text))
-            .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
-    };
-    let get_readiness = async move || {
-        let status = context.get_status();
-        let code = if status.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-        (code, axum::Json(status))
-    };
-    let routes = axum::Router::new()
-        .route("/metrics", get(get_metrics))
-        .route("/health", get("ok\n"))
-        .route("/ready", get(get_readiness));
-    if let Err(error) = axum::serve(BoundedListener::new(listener), routes).await {
-        tracing::error!(%error, "metrics server failed");
-    }
 }

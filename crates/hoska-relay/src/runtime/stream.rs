@@ -6,6 +6,8 @@ use hoska_wire::signature::PublicKey;
 use mio::net::TcpStream;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::instances::LinkToken;
+
 /// Ends a connection whose peer acknowledges nothing, and so frees the output that waits for it.
 #[cfg(target_os = "linux")]
 const STALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
@@ -13,6 +15,8 @@ const STALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 pub(super) struct TlsStream {
     pub socket: TcpStream,
     pub peer_key: PublicKey,
+    /// Set if the peer is a relay.
+    pub link_token: Option<LinkToken>,
     session: Box<rustls::Connection>,
     max_unsent_length: usize,
 }
@@ -31,7 +35,7 @@ impl TlsStream {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
         let socket = TcpStream::from_std(socket.into_std()?);
-        Ok(Self { socket, peer_key, session, max_unsent_length: usize::MAX })
+        Ok(Self { socket, peer_key, link_token: None, session, max_unsent_length: usize::MAX })
     }
 
     /// Makes the socket full while the kernel has `max_length` bytes that it has not sent.

@@ -13,6 +13,7 @@ use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
 use super::read_queue::{READER_COUNT, ReadQueue};
 use super::uplink::Uplink;
+use super::watchdog::{StepTimer, Watchdog};
 use crate::context::Context;
 use crate::edge::Shard;
 use crate::endpoint::Time;
@@ -41,6 +42,7 @@ impl Threads {
         topology: &Arc<Topology>,
         (store, replica): (Store, Replica),
         dials: mpsc::Sender<RelayId>,
+        watchdog: &Watchdog,
     ) -> Result<Self, ServeError> {
         let router_poll = event_loop::create_poll().map_err(ServeError::Runtime)?;
         let shard_polls = (0..context.shard_count).map(|_| event_loop::create_poll());
@@ -63,21 +65,23 @@ impl Threads {
         for (index, poll) in shard_polls.into_iter().enumerate() {
             let shard = Shard::new(context.clone(), index, topology.clone(), Time::ZERO);
             let event_loop = EventLoop::new(shard, poll, create_dispatcher());
-            spawn_thread(&mut threads.shards, "relay-shard", || {
-                event_loop.run().map_err(ServeError::Runtime)
+            spawn_thread(&mut threads.shards, "relay-shard", watchdog, |timer| {
+                event_loop.run(timer).map_err(ServeError::Runtime)
             })?;
         }
         let router = Router::new(context.clone(), topology.clone(), Time::ZERO);
         let event_loop = EventLoop::new(router, router_poll, create_dispatcher());
-        spawn_thread(&mut threads.router, "relay-router", || {
-            event_loop.run().map_err(ServeError::Runtime)
+        spawn_thread(&mut threads.router, "relay-router", watchdog, |timer| {
+            event_loop.run(timer).map_err(ServeError::Runtime)
         })?;
         let dispatcher = create_dispatcher();
-        spawn_thread(&mut threads.storage, "relay-holder", || run_replica(replica, dispatcher))?;
+        spawn_thread(&mut threads.storage, "relay-holder", watchdog, |timer| {
+            run_replica(replica, dispatcher, timer)
+        })?;
         for _ in 0..READER_COUNT {
             let (store, dispatcher) = (store.clone(), create_dispatcher());
-            spawn_thread(&mut threads.storage, "relay-reader", move || {
-                run_reader(&store, dispatcher)
+            spawn_thread(&mut threads.storage, "relay-reader", watchdog, move |timer| {
+                run_reader(&store, dispatcher, timer)
             })?;
         }
         Ok(threads)
@@ -118,17 +122,22 @@ impl Drop for Threads {
 fn spawn_thread(
     outcomes: &mut Outcomes,
     name: &str,
-    run: impl FnOnce() -> Result<(), ServeError> + Send + 'static,
+    watchdog: &Watchdog,
+    run: impl FnOnce(&StepTimer) -> Result<(), ServeError> + Send + 'static,
 ) -> Result<(), ServeError> {
-    let (sender, receiver) = oneshot::channel();
+    let ((sender, receiver), timer) = (oneshot::channel(), watchdog.register_thread());
     let builder = std::thread::Builder::new().name(name.to_owned());
-    builder.spawn(move || drop(sender.send(run()))).map_err(ServeError::Runtime)?;
+    builder.spawn(move || drop(sender.send(run(&timer)))).map_err(ServeError::Runtime)?;
     outcomes.spawn(async { receiver.await.unwrap_or(Err(ServeError::Panic)) });
     Ok(())
 }
 
 /// Whatever arrives during one fsync shares the next, so group commit needs no timer.
-fn run_replica(mut replica: Replica, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
+fn run_replica(
+    mut replica: Replica,
+    mut dispatcher: Dispatcher,
+    timer: &StepTimer,
+) -> Result<(), ServeError> {
     loop {
         dispatcher.dispatch(&mut replica.messages);
         let timeout = replica.get_deadline().saturating_sub(dispatcher.get_time());
@@ -136,7 +145,7 @@ fn run_replica(mut replica: Replica, mut dispatcher: Dispatcher) -> Result<(), S
         else {
             return Ok(replica.close(dispatcher.get_time())?);
         };
-        let now = dispatcher.get_time();
+        let (now, _step) = (dispatcher.get_time(), timer.start_step());
         for input in inputs {
             replica.handle_input(input, now)?;
             if replica.is_commit_due() {
@@ -149,11 +158,16 @@ fn run_replica(mut replica: Replica, mut dispatcher: Dispatcher) -> Result<(), S
     }
 }
 
-fn run_reader(store: &Store, mut dispatcher: Dispatcher) -> Result<(), ServeError> {
+fn run_reader(
+    store: &Store,
+    mut dispatcher: Dispatcher,
+    timer: &StepTimer,
+) -> Result<(), ServeError> {
     let mut messages = Vec::new();
-    while let Some(result) =
-        dispatcher.mailboxes().readers.run_next(|job| reader::run_job(store, job, &mut messages))
-    {
+    while let Some(result) = dispatcher.mailboxes().readers.run_next(|job| {
+        let _step = timer.start_step();
+        reader::run_job(store, job, &mut messages)
+    }) {
         result?;
         dispatcher.dispatch(&mut messages);
     }
