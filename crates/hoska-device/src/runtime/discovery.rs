@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use mdns_sd::{IfKind, ServiceDaemon, ServiceEvent, ServiceInfo};
+use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
 use tokio::sync::mpsc;
 
 use hoska_sync::lan::Peers;
@@ -14,29 +16,30 @@ const SERVICE_TYPE: &str = "_hoska._tcp.local.";
 const MAX_SERVICE_COUNT: usize = 1024;
 /// From this many expired services on, each new one displaces the oldest of them.
 const EXPIRED_SERVICE_COUNT: usize = 32;
-const EVENT_QUEUE_LENGTH: usize = 32;
+/// The interval between the first two queries of RFC 6762, section 5.2.
+const RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(1);
 const MAX_ADDRESSES_PER_SERVICE: usize = 2;
 
 /// Announces this device under a random name, and dials the devices whose names sort after it, so
 /// that a pair has one connection.
 pub(super) struct Discovery {
     daemon: ServiceDaemon,
-    own_name: String,
-    events: mpsc::Receiver<ServiceEvent>,
-    services: Services,
+    services: Arc<Mutex<Services>>,
+    /// Signals that `services` may have other addresses.
+    changes: mpsc::Receiver<()>,
+    /// Those that [`Peers`] has been given.
+    addresses: BTreeSet<String>,
 }
 
 impl Discovery {
-    /// Call it inside the writer's runtime.
     pub fn start(listen_address: SocketAddr) -> mdns_sd::Result<Self> {
         let name = format!("{:016x}", rand::random::<u64>());
         let host = format!("{name}.local.");
         let service =
             ServiceInfo::new(SERVICE_TYPE, &name, &host, (), listen_address.port(), None)?;
-        let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let ((sender, changes), (services, addresses)) = (mpsc::channel(1), Default::default());
         let own_name = service.get_fullname().to_owned();
-        let discovery =
-            Self { daemon: ServiceDaemon::new()?, own_name, events, services: Services::default() };
+        let discovery = Self { daemon: ServiceDaemon::new()?, services, changes, addresses };
 
         let daemon = &discovery.daemon;
         // Link-local IPv6 addresses need a scope, which `host:port` cannot carry.
@@ -46,43 +49,78 @@ impl Discovery {
             daemon.enable_interface(IfKind::Addr(listen_address.ip()))?;
         }
         daemon.register(service.enable_addr_auto())?;
-        let receiver = daemon.browse(SERVICE_TYPE)?;
-        tokio::spawn(async move {
-            while let Ok(event) = receiver.recv_async().await
-                && sender.send(event).await.is_ok()
-            {}
-        });
+        let (daemon, services) = (daemon.clone(), discovery.services.clone());
+        let browser = Browser { daemon, own_name, services, changes: sender };
+        let events = browser.daemon.browse(SERVICE_TYPE)?;
+        let builder = std::thread::Builder::new().name("hoska-discovery".into());
+        let thread = builder.spawn(move || browser.follow_services(events));
+        thread.map_err(|error| mdns_sd::Error::Msg(error.to_string()))?;
         Ok(discovery)
     }
 
     /// Makes `peers` dial the devices that have appeared.
     pub fn poll_events(&mut self, context: &mut Context<'_>, peers: &mut Peers) {
-        while let Poll::Ready(Some(event)) = self.events.poll_recv(context) {
-            match event {
-                ServiceEvent::ServiceResolved(service) if service.fullname > self.own_name => {
-                    let mut hosts: Vec<_> = service.get_addresses_v4().into_iter().collect();
-                    hosts.sort();
-                    let addresses = hosts.into_iter().take(MAX_ADDRESSES_PER_SERVICE);
-                    let addresses =
-                        addresses.map(|host| SocketAddrV4::new(host, service.port).to_string());
-                    let (name, addresses) = (service.fullname.clone(), Vec::from_iter(addresses));
-                    if !addresses.is_empty() {
-                        self.update_services(peers, |it| it.insert_service(name, addresses));
-                    }
-                }
-                ServiceEvent::ServiceRemoved(_, name) => self.services.expire_service(name),
-                _ => {}
+        while let Poll::Ready(Some(())) = self.changes.poll_recv(context) {
+            let addresses = lock_services(&self.services).list_addresses();
+            self.addresses.difference(&addresses).for_each(|address| peers.remove_address(address));
+            addresses.iter().for_each(|address| peers.add_address(address.clone()));
+            self.addresses = addresses;
+        }
+    }
+}
+
+/// Reads the daemon's events on its own thread. The daemon ends a subscription that has 1,000 unread
+/// events, and the writer can be blocked for seconds.
+struct Browser {
+    daemon: ServiceDaemon,
+    own_name: String,
+    services: Arc<Mutex<Services>>,
+    changes: mpsc::Sender<()>,
+}
+
+impl Browser {
+    /// Subscribes again whenever `events` ends, until the [`Discovery`] is dropped.
+    fn follow_services(self, mut events: Receiver<ServiceEvent>) {
+        loop {
+            events.iter().for_each(|event| self.handle_event(event));
+            std::thread::sleep(RESUBSCRIPTION_DELAY);
+            if self.changes.is_closed() {
+                return;
+            }
+            // Removals may have been lost. A new subscription starts with the cached services.
+            lock_services(&self.services).expire_all_services();
+            match self.daemon.browse(SERVICE_TYPE) {
+                Ok(new_events) => events = new_events,
+                Err(mdns_sd::Error::Again) => {}
+                Err(error) => return tracing::error!(%error, "mDNS discovery has stopped"),
             }
         }
     }
 
-    fn update_services(&mut self, peers: &mut Peers, update: impl FnOnce(&mut Services)) {
-        let old_addresses = self.services.list_addresses();
-        update(&mut self.services);
-        let addresses = self.services.list_addresses();
-        old_addresses.difference(&addresses).for_each(|address| peers.remove_address(address));
-        addresses.into_iter().for_each(|address| peers.add_address(address));
+    fn handle_event(&self, event: ServiceEvent) {
+        match event {
+            ServiceEvent::ServiceResolved(service) if service.fullname > self.own_name => {
+                let mut hosts: Vec<_> = service.get_addresses_v4().into_iter().collect();
+                hosts.sort();
+                let hosts = hosts.into_iter().take(MAX_ADDRESSES_PER_SERVICE);
+                let addresses = hosts.map(|host| SocketAddrV4::new(host, service.port).to_string());
+                let addresses = Vec::from_iter(addresses);
+                if !addresses.is_empty() {
+                    lock_services(&self.services).insert_service(service.fullname, addresses);
+                    // A full channel has a notification already.
+                    let _ = self.changes.try_send(());
+                }
+            }
+            ServiceEvent::ServiceRemoved(_, name) => {
+                lock_services(&self.services).expire_service(name)
+            }
+            _ => {}
+        }
     }
+}
+
+fn lock_services(services: &Mutex<Services>) -> MutexGuard<'_, Services> {
+    services.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The services that are dialed. Records expire during an outage, and nothing announces them when
@@ -111,6 +149,12 @@ impl Services {
         if self.addresses.contains_key(&name) && !self.expired_names.contains(&name) {
             self.expired_names.push_back(name);
         }
+    }
+
+    fn expire_all_services(&mut self) {
+        Vec::from_iter(self.addresses.keys().cloned())
+            .into_iter()
+            .for_each(|it| self.expire_service(it));
     }
 
     fn list_addresses(&self) -> BTreeSet<String> {

@@ -7,6 +7,7 @@ use hoska_device::model::{
 };
 use hoska_device::sync::store::SyncStore;
 use hoska_device::{Device, DeviceOptions, Engine, LanOptions, StartError};
+use mdns_sd::{ServiceDaemon, ServiceInfo};
 
 use crate::fixture::*;
 
@@ -251,19 +252,66 @@ async fn address_in_use_is_a_start_error() {
     assert!(matches!(result, Err(StartError::Listen { .. })));
 }
 
-/// Runs itself again in a new network namespace, so that no multicast reaches a real network.
+/// Runs the test `name` again in a new network namespace, so that no multicast reaches a real network.
+/// Returns false, and does nothing, in that namespace.
+fn run_in_namespace(name: &str) -> bool {
+    const NAMESPACE_VARIABLE: &str = "HOSKA_TEST_IN_NAMESPACE";
+    let is_outside = std::env::var_os(NAMESPACE_VARIABLE).is_none();
+    if is_outside {
+        let script = "ip link set lo up && ip link add near type veth peer name far \
+            && ip address add 192.0.2.1/24 dev near && ip link set near up && ip link set far up \
+            && exec \"$0\" --ignored --exact lan::$1";
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--net", "--map-root-user", "sh", "-c", script]);
+        command.arg(std::env::current_exe().unwrap()).arg(name).env(NAMESPACE_VARIABLE, "1");
+        assert!(command.status().unwrap().success());
+    }
+    is_outside
+}
+
+/// Returns an mDNS response with a PTR record of the service instance `index`.
+fn build_announcement(index: usize) -> Vec<u8> {
+    let header = b"\0\0\x84\0\0\0\0\x01\0\0\0\0\x06_hoska\x04_tcp\x05local\0";
+    let fields = b"\0\x0c\0\x01\0\0\0\x78\0\x07\x04";
+    [&header[..], fields, format!("{index:04}").as_bytes(), b"\xc0\x0c"].concat()
+}
+
+#[tokio::test]
+#[ignore = "needs unshare, ip and the right to create a network namespace"]
+async fn discovery_continues_after_announcements_that_a_blocked_writer_has_not_read() {
+    if run_in_namespace(
+        "discovery_continues_after_announcements_that_a_blocked_writer_has_not_read",
+    ) {
+        return;
+    }
+    let (fixture, lan) = (Fixture::new(), LanOptions { discover: true, ..LanOptions::default() });
+    let options = DeviceOptions { offline: true, lan, ..DeviceOptions::default() };
+    let ana = fixture.start_device("ana", options);
+    let announce_services = |_: &mut Engine| {
+        let socket = std::net::UdpSocket::bind("192.0.2.1:5353")
+            .or_else(|_| std::net::UdpSocket::bind("192.0.2.1:0"))
+            .unwrap();
+        for index in 0..1500 {
+            socket.send_to(&build_announcement(index), "224.0.0.251:5353").unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+        Ok(())
+    };
+    ana.call(announce_services).await.unwrap();
+
+    let listener = tokio::net::TcpListener::bind("192.0.2.1:7450").await.unwrap();
+    // A device dials the names that sort after its own, which is hexadecimal.
+    let service = ServiceInfo::new("_hoska._tcp.local.", "z", "z.local.", "192.0.2.1", 7450, None);
+    let daemon = ServiceDaemon::new().unwrap();
+    daemon.register(service.unwrap()).unwrap();
+    tokio::time::timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap();
+}
+
 #[tokio::test]
 #[ignore = "needs unshare, ip and the right to create a network namespace"]
 async fn devices_discover_each_other() {
-    const NAMESPACE_VARIABLE: &str = "HOSKA_TEST_IN_NAMESPACE";
-    if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
-        let script = "ip link set lo up && ip link add near type veth peer name far \
-            && ip address add 192.0.2.1/24 dev near && ip link set near up && ip link set far up \
-            && exec \"$0\" --ignored --exact lan::devices_discover_each_other";
-        let mut command = std::process::Command::new("unshare");
-        command.args(["--net", "--map-root-user", "sh", "-c", script]);
-        command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1");
-        return assert!(command.status().unwrap().success());
+    if run_in_namespace("devices_discover_each_other") {
+        return;
     }
     let fixture = Fixture::new();
     let [ana, ben] = ["ana", "ben"].map(|name| {
