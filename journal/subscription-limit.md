@@ -4,7 +4,7 @@
 
 A relay closes a connection whose subscriptions exceed its limit. The device did not know the limit, and sent the same list to the next
 relay. One group too many therefore took it offline for all groups, and other users can add it to groups. With a limit of 32 and 35 topics,
-a saved message in the first group had not arrived after 25 s (`repro/field/subscription_limit_disconnects_every_group.py`, written by a model).
+a saved message in the first group had not arrived after 25 s, on real processes (found by a model).
 
 ## Options
 

@@ -27,8 +27,9 @@ pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
 const REWRITE_FILE_NAME: &str = "device.db-rewrite";
 const PAGE_SIZE: usize = 4096;
-/// Above the number of distinct statements, so that none is ever compiled twice.
-const STATEMENT_CACHE_CAPACITY: usize = 256;
+/// No statement is compiled twice. Values are always bound as parameters, so the program's source
+/// limits the number of statements, and the cache allocates only for those that have run.
+const STATEMENT_CACHE_CAPACITY: usize = usize::MAX;
 
 /// Exclusive locking refuses a second process and needs no shared memory. In WAL mode, only
 /// `synchronous = FULL` syncs every commit, and on Apple systems only with `fullfsync`.
@@ -317,8 +318,9 @@ fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
 fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     let layout = formatcp!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = INCREMENTAL");
     let connection = open_file(directory, FILE_NAME, layout)?;
-    // A checkpoint syncs the WAL before it extends the database file.
-    ignore_full_disk(checkpoint(&connection))?;
+    // A checkpoint syncs the WAL before it extends the database file. After a kill, the WAL's
+    // earlier frames can have content that its last commit has erased.
+    ignore_full_disk(truncate_wal(&connection))?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     // Otherwise SQLite compiles some cached statements again whenever a parameter changes.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
@@ -349,6 +351,19 @@ mod tests {
         connection.execute_batch(schema).unwrap();
         let insert = "INSERT INTO nodes VALUES (1, 2) RETURNING id";
         assert!(run_pragma::<i64>(&connection, insert).is_err());
+    }
+
+    #[test]
+    fn cached_statement_is_not_evicted_by_any_number_of_others() {
+        let root = tempfile::tempdir().unwrap();
+        let (connection, _) = connect(root.path()).unwrap();
+        for run_count in [1, 2] {
+            for number in 0..2000 {
+                let mut statement = connection.prepare_cached(&format!("SELECT {number}")).unwrap();
+                statement.exists([]).unwrap();
+                assert_eq!(statement.get_status(rusqlite::StatementStatus::Run), run_count);
+            }
+        }
     }
 
     #[test]

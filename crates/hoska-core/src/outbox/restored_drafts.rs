@@ -92,6 +92,7 @@ impl Transaction<'_> {
     pub fn cancel_draft(&mut self, id: OperationId, draft: &Draft) -> Result<(), Error> {
         // Cancelling is how the user of a full device frees the space of drafts.
         self.priority = Priority::Deletion;
+        self.memory.has_erased_secret = true;
         let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
         let was_queued =
             self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];

@@ -245,6 +245,19 @@ fn sealed_drafts_and_deleted_messages_stay_in_no_file() {
 }
 
 #[test]
+fn cancelled_draft_and_removed_input_stay_in_no_file_of_a_running_device() {
+    let mut alice = Peer::create_user("alice");
+    let group_id = alice.create_group_with(&mut []);
+    let is_stored = |peer: &Peer| contains_bytes(&read_store_files(peer), b"secret address");
+    for text in [1, 2000].map(|count| "secret address".repeat(count)) {
+        let operation_id = alice.queue_draft(group_id, build_message(&text));
+        assert!(is_stored(&alice));
+        alice.discard_operation(operation_id).unwrap();
+        assert!(!is_stored(&alice));
+    }
+}
+
+#[test]
 fn incremental_export_has_a_file_that_was_deleted_and_downloaded_again() {
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group_id = alice.create_group_with(&mut [&mut bob, &mut carol]);
