@@ -14,8 +14,16 @@ Found by independent testers (models) of the device, of field use and of the ope
 Below 196 MiB of free space, three times the largest composition, the store uses `FAST`, which overwrites only within pages.
 A deletion removes the free pages from the file in either case.
 
-Limits: bytes that an earlier release has freed stay until SQLite reuses them, and the WAL of a running device has old pages until
-it wraps.
+## The WAL of a running device
 
-Tests: `deletion::sealed_drafts_and_deleted_messages_stay_in_no_file` and
+Deleting a conversation or a file already truncated the WAL and emptied the redo log, which has only envelopes. What stayed was input that
+the user had taken back: a cancelled or edited draft, text removed from a composition, and a removed file. Their commits now truncate the WAL,
+at the cost of one checkpoint. So do opening the store, in case a kill came between the two, and the first commit after a backup, which forbids checkpoints.
+
+Sealing a draft does not truncate it. That would add a checkpoint to most sends, and the store can decrypt the sealed message anyway until it is deleted.
+
+Limits: bytes that an earlier release has freed stay until SQLite reuses them. The file system and the disk can keep the blocks of a truncated file.
+
+Tests: `deletion::sealed_drafts_and_deleted_messages_stay_in_no_file`,
+`deletion::cancelled_draft_and_removed_input_stay_in_no_file_of_a_running_device` and
 `store_faults::copy_of_an_interrupted_rewrite_is_removed_at_the_next_start`.

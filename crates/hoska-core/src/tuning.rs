@@ -30,6 +30,8 @@ impl Engine {
                 return Err(self.sync_state.record_failure(error));
             }
         }
+        // A backup prevents the truncation of the WAL that follows an erasure.
+        self.memory.has_erased_secret |= self.workload == Workload::Backup;
         database::set_workload(&self.connection, workload)?;
         self.workload = workload;
         Ok(())

@@ -254,6 +254,29 @@ fn cancelled_draft_and_removed_input_stay_in_no_file_of_a_running_device() {
         assert!(is_stored(&alice));
         alice.discard_operation(operation_id).unwrap();
         assert!(!is_stored(&alice));
+
+        let operation_id = alice.queue_draft(group_id, build_message(&text));
+        let snapshot = alice.take_snapshot().unwrap();
+        alice.discard_operation(operation_id).unwrap();
+        drop(snapshot);
+        alice.run_pending_work().unwrap();
+        alice.send_text(group_id, "after the backup");
+        assert!(!is_stored(&alice));
+
+        for remaining_text in ["", "secret"] {
+            for text in [&text, remaining_text] {
+                let fields = CompositionFields { text: text.into(), ..Default::default() };
+                alice.set_composition(group_id, &fields).unwrap();
+                assert_eq!(is_stored(&alice), text != remaining_text);
+            }
+        }
+
+        let file =
+            NewFile { name: "a".into(), media_type: "text/plain".into(), bytes: text.into() };
+        let file_id = alice.add_composition_file(group_id, file, false).unwrap().file_id;
+        assert!(is_stored(&alice));
+        alice.remove_composition_file(group_id, &file_id).unwrap();
+        assert!(!is_stored(&alice));
     }
 }
 

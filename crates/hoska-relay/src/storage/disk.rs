@@ -413,7 +413,8 @@ mod tests {
         let (storage, mut row_numbers) = (DiskStorage::open(directory.path()).unwrap(), 0..);
         while storage.has_index_space().unwrap() {
             storage.write_index(build_rows(row_numbers.by_ref().take(MAX_BUFFERED_ROWS))).unwrap();
-            while storage.database.outstanding_flushes() + storage.index.sealed_memtable_count() > 0 {
+            while storage.database.outstanding_flushes() + storage.index.sealed_memtable_count() > 0
+            {
                 std::thread::yield_now();
             }
         }
