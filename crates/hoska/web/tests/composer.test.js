@@ -15,6 +15,7 @@ import {
   openConversationPage,
   sendText,
   waitForComposerText,
+  openNewLink,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
@@ -95,8 +96,7 @@ testEachScreen("unsent input survives a reload and a restart, and all is sent", 
   await page.reload();
   await waitForCards(page, cards);
   await bao.restart({ isOffline: true });
-  await page.goto("about:blank");
-  await page.goto(bao.link);
+  await openNewLink(page, bao);
   await page.getByText("You have an unsent message").waitFor();
   await openConversation(page, "Water");
   await waitForCards(page, cards);

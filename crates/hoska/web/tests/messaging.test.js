@@ -11,6 +11,7 @@ import {
   openConversation,
   scanQrCode,
   sendText,
+  openNewLink,
 } from "./support/actions.js";
 import { Fixture, PHONE } from "./support/fixture.js";
 
@@ -49,9 +50,10 @@ test("invite, send, reply, offline, catch-up and removal", async (context) => {
   });
 
   await context.test("an offline device queues its messages", async () => {
-    await bao.restart({ isOffline: true });
+    await bao.stop();
     await phone.getByRole("main").getByText("Hoska is not running").waitFor();
-    await phone.goto(bao.link);
+    await bao.restart({ isOffline: true });
+    await openNewLink(phone, bao);
     await openConversation(phone, "Water");
     await phone.getByRole("main").getByText("Offline").waitFor();
     await sendText(phone, "No signal here");
@@ -64,7 +66,7 @@ test("invite, send, reply, offline, catch-up and removal", async (context) => {
 
   await context.test("it catches up in both directions", async () => {
     await bao.restart({ isOffline: false });
-    await phone.goto(bao.link);
+    await openNewLink(phone, bao);
     await phone.getByLabel("2 unread").waitFor();
     await openConversation(phone, "Water");
     await findRow(phone, "No signal here").getByText("Saved").waitFor();

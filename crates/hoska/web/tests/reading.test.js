@@ -12,6 +12,7 @@ import {
   openConversationPage,
   readDownTo,
   waitUntilVisible,
+  openNewLink,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
@@ -39,7 +40,7 @@ testEachScreen("each urgent message has a mark until it is dismissed", async (fi
   assert.match(await page.title(), /^URGENT/);
   await bao.call("POST", `groups/${groupId}/read`);
   await bao.restart({ isOffline: true });
-  await page.goto(bao.link);
+  await openNewLink(page, bao);
   await page.getByRole("link", { name: "Water" }).getByText("2 urgent").waitFor();
 
   await clickButton(page, "All 2");

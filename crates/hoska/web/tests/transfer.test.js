@@ -13,6 +13,7 @@ import {
   openConversation,
   openConversationPage,
   showConversationList,
+  openNewLink,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
@@ -66,7 +67,7 @@ testEachScreen(
     assert(Number(await unsavedCount.textContent()) >= 22);
 
     await carrier.restart({ isOffline: false });
-    await page.goto(carrier.link);
+    await openNewLink(page, carrier);
     await page.getByText("The last import was uploaded").click();
     await page.getByRole("dialog").getByText("imported events were uploaded").waitFor();
     assert.equal(await page.getByText("waiting for").count(), 0);

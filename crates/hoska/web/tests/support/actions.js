@@ -269,3 +269,14 @@ export function waitForComposerText(page, expected) {
     async () => (await findComposerInput(page).inputValue()) === expected,
   );
 }
+
+/**
+ * Opens the link of a device that has restarted, and waits until the page has loaded. On the same
+ * port, `goto` alone would return before the page reloads itself.
+ * @param {Page} page
+ * @param {import("./processes.js").Device} device
+ */
+export async function openNewLink(page, device) {
+  await page.goto("about:blank");
+  await page.goto(device.link);
+}
