@@ -94,6 +94,8 @@ pub struct ShownMessage {
 pub struct FinalState {
     pub status: Status,
     pub groups: Vec<GroupState>,
+    /// The key events whose secrets held messages wait for.
+    pub missing_keys: Vec<EventKey>,
     /// The bytes that the device's link carried to it during the run, TLS included.
     pub received_bytes: u64,
 }

@@ -7,10 +7,12 @@ use hoska_device::model::{Change, EventKind};
 use super::DeviceCheck;
 use super::deadlines::{Deadline, Deadlines};
 use super::feed::TimedEntry;
+use super::missing_causes::index_changes;
 use crate::clock::{Micros, to_seconds};
 use crate::record::Entry;
 use crate::report::{MissingCause, Promise};
 use crate::schedule::{ChangeIndex, DELIVERY_LIMIT, Membership, SendIndex};
+use crate::text::EventKey;
 
 impl DeviceCheck<'_> {
     pub(super) fn check_deliveries(
@@ -36,9 +38,10 @@ impl DeviceCheck<'_> {
             Deadlines::new(schedule, self.outcomes, self.links, device, incoming.iter().copied());
         self.measure_catch_ups(&deadlines, &incoming, apply_times);
         self.check_change_deadlines(&deadlines, feed);
+        let changes = index_changes(feed);
         let latencies = entitled.into_iter().filter_map(|(access_end, send)| {
             let apply_time = apply_times.get(&send).copied();
-            Some((self.check_delivery(&deadlines, access_end, send, apply_time)?, send))
+            Some((self.check_delivery(&deadlines, &changes, access_end, send, apply_time)?, send))
         });
         if let Some((latency, send)) = latencies.max() {
             self.record_slowest_delivery(latency, send);
@@ -135,6 +138,7 @@ impl DeviceCheck<'_> {
     fn check_delivery(
         &mut self,
         deadlines: &Deadlines,
+        changes: &HashMap<EventKey, Change>,
         access_end: Micros,
         index: SendIndex,
         apply_time: Option<Micros>,
@@ -147,7 +151,7 @@ impl DeviceCheck<'_> {
             return None;
         }
         match apply_time {
-            None => self.attribute_missing_delivery(index, deadline),
+            None => self.attribute_missing_delivery(index, deadline, changes),
             Some(time) if deadline.reachable_time >= 0 && time > deadline.time => {
                 let [time, due_time] = [time, deadline.time].map(to_seconds);
                 let origin = schedule.describe_send(index);
@@ -172,7 +176,12 @@ impl DeviceCheck<'_> {
     }
 
     /// Records why the device has not applied a message that it is entitled to.
-    fn attribute_missing_delivery(&mut self, send: SendIndex, deadline: Deadline) {
+    fn attribute_missing_delivery(
+        &mut self,
+        send: SendIndex,
+        deadline: Deadline,
+        changes: &HashMap<EventKey, Change>,
+    ) {
         let cause = match self.outcomes.get_unsaved_cause(send) {
             Some(cause) => cause,
             None => {
@@ -184,10 +193,9 @@ impl DeviceCheck<'_> {
                     {
                         MissingCause::RunEndedBeforeDeadline
                     }
-                    Some(Entry::Final(state)) if state.status.held + state.status.expired > 0 => {
-                        MissingCause::RecipientLacksDependencies
+                    Some(Entry::Final(state)) => {
+                        self.missing_sends.find_cause(send, changes, state)
                     }
-                    Some(Entry::Final(_)) => MissingCause::NotReceived,
                     _ => MissingCause::RecipientExited,
                 }
             }

@@ -8,6 +8,7 @@ mod deadlines;
 mod deliveries;
 mod feed;
 mod link_time;
+mod missing_causes;
 mod outcomes;
 mod outliers;
 mod relay_egress;
@@ -16,6 +17,7 @@ mod state;
 mod tests;
 
 pub use link_time::Links;
+pub use missing_causes::MissingSends;
 pub use outcomes::Outcomes;
 
 use crate::clock::RunClock;
@@ -28,6 +30,7 @@ use crate::schedule::{DeviceIndex, Schedule};
 pub struct Checker<'a> {
     pub schedule: &'a Schedule,
     pub outcomes: &'a Outcomes,
+    pub missing_sends: &'a MissingSends,
     pub links: &'a Links<'a>,
     pub clock: RunClock,
 }
@@ -36,6 +39,7 @@ pub struct Checker<'a> {
 struct DeviceCheck<'a> {
     schedule: &'a Schedule,
     outcomes: &'a Outcomes,
+    missing_sends: &'a MissingSends,
     links: &'a Links<'a>,
     clock: RunClock,
     device: DeviceIndex,
@@ -45,10 +49,18 @@ struct DeviceCheck<'a> {
 
 impl Checker<'_> {
     pub fn check_device(self, device: DeviceIndex, record: &Record) -> Measurements {
-        let Self { schedule, outcomes, links, clock } = self;
+        let Self { schedule, outcomes, missing_sends, links, clock } = self;
         let measurements = Measurements::default();
-        let mut check =
-            DeviceCheck { schedule, outcomes, links, clock, device, record, measurements };
+        let mut check = DeviceCheck {
+            schedule,
+            outcomes,
+            missing_sends,
+            links,
+            clock,
+            device,
+            record,
+            measurements,
+        };
         check.measurements.totals.device_count = 1;
         check.check_sends();
         check.check_changes();

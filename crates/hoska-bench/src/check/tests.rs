@@ -95,7 +95,7 @@ impl Run {
         let group =
             is_member.then_some(GroupState { group: GROUP, members, set_hash, order_hash: 0 });
         let groups = group.into_iter().collect();
-        entries.push(Entry::Final(FinalState { status, groups, received_bytes: 0 }));
+        entries.push(Entry::Final(FinalState { status, groups, ..FinalState::default() }));
         entries
     }
 
@@ -145,9 +145,15 @@ impl Run {
             .clone()
             .map(|(it, record)| operations.collect_reorderings(schedule, it, record));
         let outcomes = reorderings.fold(operations.clone(), Outcomes::merge);
+        let sends = (records.clone())
+            .map(|(device, record)| MissingSends::collect_indexes(schedule, device, record))
+            .fold(MissingSends::default(), MissingSends::merge);
+        let events = records.clone().map(|(it, record)| sends.collect_events(schedule, it, record));
+        let missing_sends = &events.fold(MissingSends::default(), MissingSends::merge);
         let references = ClassMeasurements::default();
         let links = Links::new(schedule, &references);
-        let checker = Checker { schedule, outcomes: &outcomes, links: &links, clock };
+        let checker =
+            Checker { schedule, outcomes: &outcomes, missing_sends, links: &links, clock };
         let results = records.map(|(device, record)| checker.check_device(device, record));
         results.fold(Measurements::default(), Measurements::merge)
     }
@@ -434,7 +440,24 @@ fn every_missing_delivery_has_a_cause() {
     run.remove_delivery(device, send);
     assert_eq!(run.count_missing_deliveries(), [(MissingCause::NotReceived, 1)]);
     run.get_final_state(device).status.held = 1;
+    run.get_final_state(device).missing_keys = vec![KEY_EVENT + 1];
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::NotReceived, 1)]);
+    run.get_final_state(device).missing_keys = vec![KEY_EVENT];
+    assert_eq!(run.count_missing_deliveries(), [(MissingCause::RecipientLacksKey, 1)]);
+    run.edit_entries(run.schedule.get_send(send).device, |entries| {
+        let index = find_message(entries, send);
+        iter_feed(&mut entries[index..]).next().unwrap().dependencies.push(KEY_EVENT + 1);
+    });
     assert_eq!(run.count_missing_deliveries(), [(MissingCause::RecipientLacksDependencies, 1)]);
+    for (change, cause) in [
+        (Change::Expired, MissingCause::RecipientExpiredEvent),
+        (Change::Opaque, MissingCause::RecipientCannotReadEvent),
+    ] {
+        let Entry::Feed(entry) = run.build_message(send) else { unreachable!() };
+        let entry = Entry::Feed(FeedRecord { change, message: None, ..entry });
+        run.edit_entries(device, |entries| entries.push(entry));
+        assert_eq!(run.count_missing_deliveries(), [(cause, 1)]);
+    }
     run.edit_entries(run.schedule.get_send(send).device, |entries| {
         entries
             .retain(|entry| !matches!(*entry, Entry::Saved { send: saved, .. } if saved == send));

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use hoska_device::model::{
-    Change, EventId, EventKind, FeedEntry, GroupId, OperationState, Order, Sequence,
+    Change, EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, MissingReason, OperationState,
+    Order, Sequence,
 };
 use hoska_device::{Engine, Error};
 
@@ -13,7 +14,7 @@ use super::plan::{Progress, parse_name};
 use crate::clock::get_time;
 use crate::record::{Entry, FeedRecord, FinalState, GroupState, ShownMessage};
 use crate::schedule::GroupIndex;
-use crate::text::{get_event_key, verify_text};
+use crate::text::{EventKey, get_event_key, verify_text};
 
 /// Reading a page delays the device's other work, so pages are short.
 const PAGE_LENGTH: usize = 64;
@@ -156,10 +157,13 @@ impl Application {
         let received_bytes = self.link.take_received_bytes();
         self.poll_operations().await?;
         // One call gives a consistent snapshot.
-        let (status, groups) =
-            self.device.call(|engine| Ok((engine.get_status()?, read_groups(engine)?))).await?;
+        let (status, groups, missing_keys) = (self.device)
+            .call(|engine| {
+                Ok((engine.get_status()?, read_groups(engine)?, list_missing_keys(engine)?))
+            })
+            .await?;
         self.record_feed(status.sequence).await?;
-        self.append(&Entry::Final(FinalState { status, groups, received_bytes }))?;
+        self.append(&Entry::Final(FinalState { status, groups, missing_keys, received_bytes }))?;
         self.record.borrow_mut().flush()
     }
 }
@@ -215,4 +219,10 @@ fn read_groups(engine: &mut Engine) -> Result<Vec<GroupState>, Error> {
         states.push(state);
     }
     Ok(states)
+}
+
+fn list_missing_keys(engine: &mut Engine) -> Result<Vec<EventKey>, Error> {
+    let roots = engine.list_missing(MAX_PAGE_LENGTH)?.into_iter();
+    let keys = roots.filter(|root| root.reason == MissingReason::Key);
+    Ok(keys.map(|root| get_event_key(root.event_id)).collect())
 }

@@ -10,7 +10,7 @@ use tokio::task::{JoinHandle, block_in_place};
 
 use super::population::provision_devices;
 use crate::channel::{read_message, write_message};
-use crate::check::{Checker, Links, Outcomes};
+use crate::check::{Checker, Links, MissingSends, Outcomes};
 use crate::clock::RunClock;
 use crate::device::plan::{DevicePlan, Phase, Progress};
 use crate::node::{Clients, NetworkAccess, Node, Tracker, UsageMeter};
@@ -205,8 +205,25 @@ impl Clients for DeviceShard {
         let local = self.fold_records(collect, Outcomes::merge)?;
         let outcomes = node.hub.gather(local).await?.into_iter().fold(outcomes, Outcomes::merge);
 
+        let collect = |slot: usize, record: &Record| {
+            MissingSends::collect_indexes(schedule, devices[slot], record)
+        };
+        let local = self.fold_records(collect, MissingSends::merge)?;
+        let sends = node
+            .hub
+            .gather(local)
+            .await?
+            .into_iter()
+            .fold(MissingSends::default(), MissingSends::merge);
+        let collect =
+            |slot: usize, record: &Record| sends.collect_events(schedule, devices[slot], record);
+        let local = self.fold_records(collect, MissingSends::merge)?;
+        let missing_sends =
+            &node.hub.gather(local).await?.into_iter().fold(sends, MissingSends::merge);
+
         let links = Links::new(schedule, &usage.links);
-        let checker = Checker { schedule, outcomes: &outcomes, links: &links, clock };
+        let checker =
+            Checker { schedule, outcomes: &outcomes, missing_sends, links: &links, clock };
         let check = |slot: usize, record: &Record| checker.check_device(devices[slot], record);
         let checks = self.fold_records(check, Measurements::merge)?;
         Ok(usage.merge(checks))

@@ -43,8 +43,16 @@ pub enum MissingCause {
     /// This and the following causes apply to saved messages, and are violations.
     RunEndedBeforeDeadline,
     RecipientExited,
-    /// The device ended with held or expired events, which may include the message.
+    /// The sender's process ended before it recorded the event, so the cause is unknown.
+    EventNotRecorded,
+    /// The device held the message until it expired.
+    RecipientExpiredEvent,
+    /// The device has the message as opaque or rejected.
+    RecipientCannotReadEvent,
+    /// The device has not applied the message's key event or parent.
     RecipientLacksDependencies,
+    /// The device has applied the message's key event, and still requests its secret.
+    RecipientLacksKey,
     NotReceived,
 }
 
