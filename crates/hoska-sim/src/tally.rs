@@ -102,6 +102,7 @@ impl fmt::Display for Tally {
             (fault_count, format!("with {fault_count}"))
         })?;
         let late_count: usize = self.late_seeds.values().map(|deliveries| deliveries.count).sum();
-        writeln!(formatter, "Late deliveries: {late_count}")
+        let draft_count: usize = self.late_seeds.values().map(|it| it.draft_count).sum();
+        writeln!(formatter, "Late deliveries: {late_count}, of which {draft_count} are drafts")
     }
 }

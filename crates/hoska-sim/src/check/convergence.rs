@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_device::model::{self, MAX_PAGE_LENGTH, Membership, Order, Role};
 use hoska_device::{Engine, Error};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::Topic;
 
 use super::ensure;
 use super::reachability::list_sides;
-use crate::model::{Author, Body, Event, EventSet, History, Id, Log, Message};
+use crate::model::{Author, Body, Event, EventSet, History, Id, Message};
 use crate::simulation::Record;
 use crate::{Simulation, Violation};
 
@@ -41,19 +41,7 @@ pub fn check_devices(simulation: &mut Simulation) -> Result<(), Violation> {
 
         for (&topic, events) in groups {
             check_members(engine, history, record, device, topic, &connected, &is_stored)?;
-            let (mut expected_marks, mut marked_ids) = (BTreeMap::new(), BTreeSet::new());
-            for (event, _) in iter_messages(history, record, topic) {
-                let author = authors[&event.device];
-                let marks = expected_marks
-                    .entry(author)
-                    .or_insert_with(|| derive_marks(history, record, topic, author));
-                // The model leaves a mark open while part of its author's chain is missing.
-                let is_marked = match marks.get(&event.id) {
-                    Some(is_marked) => *is_marked,
-                    None => engine.is_event_marked(EventId(event.id.0))?,
-                };
-                marked_ids.extend(is_marked.then_some(event.id));
-            }
+            let marked_ids = list_marked_messages(history, record, topic, &authors);
             let messages = list_messages(engine, topic)?;
             let expected = sort_messages(history, record, topic, &marked_ids);
             let shown: Vec<_> = messages.iter().map(|message| Id(message.event_id.0)).collect();
@@ -138,11 +126,14 @@ fn check_members(
         // A lookup or an introduction can show the revocation, and neither is an applied event.
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
         Membership::Removed => !is_live || is_reported_removed,
-        // A device that a reset has reactivated must not act on the view from before its exclusion.
+        // Saved removals bind a device that a reset has reactivated, and may be under the keys since
+        // its exclusion. Without a relay, it cannot know that there are none.
         Membership::DevicePending => {
+            let is_connected = connected.iter().any(|other| std::ptr::eq(*other, record));
             !is_live
-                || is_awaiting_readmission(history, record, topic)
-                || has_unreachable_exclusion(history, record, topic, connected, is_stored)
+                || history.was_ever_cut_off(record.author)
+                    && (!is_connected
+                        || has_unreachable_exclusion(history, record, topic, connected, is_stored))
         }
     };
     ensure!(
@@ -153,21 +144,6 @@ fn check_members(
         details.summary
     );
     Ok(())
-}
-
-/// Returns whether the device has been excluded, and no member has admitted it since the last reset.
-fn is_awaiting_readmission(history: &History, record: &Record, topic: Id) -> bool {
-    let (author, events) = (record.author, &record.control_events[&topic]);
-    let generation = history.list_generations(author.user).last().map_or(0, Log::get_generation);
-    let roster = &history.evaluate_view(events).roster;
-    let is_admission = |&id: &Id| {
-        let (sealer, view) = (history.get_control(id).author, history.get_view(id));
-        sealer != author
-            && roster.contains(&sealer)
-            && view.logs.get(&author.user).is_some_and(|log| log.get_generation() == generation)
-            && history.has_wrap(id, author)
-    };
-    history.was_ever_cut_off(author) && (generation == 0 || !events.iter().any(is_admission))
 }
 
 /// Returns whether the device or a relay has a key that excludes the device, and may therefore hide
@@ -198,7 +174,7 @@ fn has_unreachable_exclusion(
             && !connected.iter().any(|replica| replica.is_applied(id) && can_share(replica))
     };
     let unapplied = &history.list_control_events(topic) - &record.control_events[&topic];
-    history.was_ever_cut_off(author) && unapplied.iter().any(is_unreachable_exclusion)
+    unapplied.iter().any(is_unreachable_exclusion)
 }
 
 fn list_messages(engine: &mut Engine, topic: Id) -> Result<Vec<model::Message>, Error> {
@@ -247,14 +223,20 @@ fn sort_messages<'a>(
     messages
 }
 
-fn derive_marks(
+/// `authors` has the author for each device ID.
+fn list_marked_messages(
     history: &History,
     record: &Record,
     topic: Id,
-    author: Author,
-) -> BTreeMap<Id, bool> {
-    let messages =
-        iter_messages(history, record, topic).filter(|(event, _)| event.device == author.device);
-    let links = messages.map(|(event, message)| (event.id, message.previous)).collect();
-    history.derive_marks(author, &record.control_events[&topic], &links)
+    authors: &BTreeMap<Id, Author>,
+) -> BTreeSet<Id> {
+    let mut messages_by_author = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (event, message) in iter_messages(history, record, topic) {
+        let messages = messages_by_author.entry(authors[&event.device]).or_default();
+        messages.insert(event.id, (event, message));
+    }
+    let events = &record.control_events[&topic];
+    (messages_by_author.iter())
+        .flat_map(|(&author, messages)| history.list_marked_messages(author, events, messages))
+        .collect()
 }

@@ -7,6 +7,7 @@ pub(crate) mod delivery_deadline;
 pub(crate) mod dependencies;
 pub(crate) mod expectations;
 pub(crate) mod held;
+mod membership_gaps;
 mod reachability;
 pub(crate) mod refusal;
 pub(crate) mod removal;
@@ -93,5 +94,6 @@ pub(crate) fn check_final_state(simulation: &mut Simulation) -> Result<(), Viola
     }
     convergence::check_devices(simulation)?;
     expectations::check_synced_state(simulation)?;
+    membership_gaps::count_gaps(simulation);
     refusal::check_outboxes(simulation)
 }

@@ -79,6 +79,8 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
                 }
                 OperationState::Sealed => false,
             };
+            let is_blocked = state == OperationState::Queued;
+            simulation.summary.count("drafts blocked at the end", is_blocked.into());
             ensure!(is_final, Refusal, "message {index} is still {state:?} on device {device}");
         }
     }

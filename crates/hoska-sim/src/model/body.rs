@@ -111,7 +111,7 @@ pub enum Notice {
     Withdrawal { group: Id, cause: Id },
     Confirmation { _grants: Vec<Id> },
     LinkRefusal,
-    Announcement { id: Id, kind: u8, _log: Log },
+    Announcement { _id: Id, _kind: u8, _log: Log },
     KeyRequest { _group: Id, _log: Log, _keys: Vec<Id> },
 }
 

@@ -1,7 +1,7 @@
 //! What one control event states, and how control events are ordered.
 
 use super::body::{Amendment, LastSeen, Operation, Role};
-use super::{Control, EventSet, History, Id, Log};
+use super::{Author, Control, Event, EventSet, History, Id, Log};
 
 impl Control {
     /// Lists the users that the event admits.
@@ -29,6 +29,11 @@ impl Control {
     /// Returns whether the event admits `user`.
     pub fn grants(&self, user: Id) -> bool {
         self.list_grants().iter().any(|(target, _)| *target == user)
+    }
+
+    /// Returns whether the event gives `user` the admin role.
+    pub fn grants_admin(&self, user: Id) -> bool {
+        self.list_grants().contains(&(user, Role::Admin))
     }
 
     /// Returns whether the event is a removal or leave of `user`.
@@ -79,6 +84,17 @@ impl History {
     /// Returns whether `earlier` is in the past of `later`, which includes `later` itself.
     pub(super) fn precedes(&self, earlier: Id, later: Id) -> bool {
         self.get_control(later).past.contains(&earlier)
+    }
+
+    /// Returns whether the control event `event` removes a user or excludes a live device, and its
+    /// key has no wrap for `reader`.
+    pub fn is_hidden_exclusion(&self, event: &Event, reader: Author) -> bool {
+        let (control, key) = (self.get_control(event.id), event.key.unwrap_or(event.id));
+        let excludes_device = || {
+            let earlier = self.evaluate_view(&(&control.past - &EventSet::from([event.id])));
+            !earlier.roster.is_subset(&self.get_view(event.id).roster)
+        };
+        !self.get_view(key).roster.contains(&reader) && (control.is_removal() || excludes_device())
     }
 
     /// Orders control events by seniority: the lowest is the most senior.

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Amendment, LastSeen, Role};
 use super::objections::{Counted, Objection};
-use super::{Author, Body, Event, EventSet, History, Id, Log, View};
+use super::{Author, Event, EventSet, History, Id, Log, Message, View};
 
 /// `None` covers nothing.
 type Cutoff<'a> = Option<Item<'a>>;
 
 /// A `Cutoff` amendment with its `CutoffTime`, or the `last_seen` of a removal or leave.
 struct Item<'a> {
-    /// The event of an amendment.
-    event: Option<Id>,
+    event: Id,
+    /// The user whose exclusion it decides.
+    target: Id,
+    is_amendment: bool,
     last_seen: &'a [LastSeen],
     is_final: bool,
     unread_keys: &'a [Id],
@@ -21,7 +23,7 @@ struct Item<'a> {
 
 impl Item<'_> {
     fn is_void(&self, void_events: &EventSet) -> bool {
-        self.event.is_some_and(|event| void_events.contains(&event))
+        self.is_amendment && void_events.contains(&self.event)
     }
 }
 
@@ -34,34 +36,20 @@ fn omit_abandoned<'a>(mut cutoffs: Vec<Cutoff<'a>>, void_events: &EventSet) -> V
 }
 
 impl History {
-    /// Returns the marks of the messages of `author`, except those that only an epoch decides.
-    /// `links` has the applied messages, each with its `previous`.
-    pub fn derive_marks(
+    /// Lists the marked messages among `messages`, which are the applied ones of `author`.
+    pub fn list_marked_messages(
         &self,
         author: Author,
         events: &EventSet,
-        links: &BTreeMap<Id, Option<Id>>,
-    ) -> BTreeMap<Id, bool> {
-        let cutoffs = self.list_cutoffs(author, events);
-        let derive_mark = |&id: &Id| {
-            let event = self.find_event(id);
-            let key = event.and_then(|event| event.key);
-            let is_before = |time| {
-                matches!(event, Some(Event { body: Body::Message { message, .. }, .. })
-                    if message.sent_at < time)
-            };
-            let coverage = Vec::from_iter(cutoffs.iter().map(|cutoff| match cutoff {
-                Some(item) if key.is_some_and(|key| item.unread_keys.contains(&key)) => Some(true),
-                Some(item) if is_before(item.unix_seconds) => Some(true),
-                Some(Item { last_seen, .. }) => {
-                    self.is_covered(id, author.device, last_seen, events, links)
-                }
-                None => Some(false),
-            }));
-            let is_marked = coverage.contains(&Some(false));
-            (is_marked || !coverage.contains(&None)).then_some((id, is_marked))
-        };
-        links.keys().filter_map(derive_mark).collect()
+        messages: &BTreeMap<Id, (&Event, &Message)>,
+    ) -> BTreeSet<Id> {
+        let mut marked_ids = BTreeSet::new();
+        for cutoff in self.list_cutoffs(author, events) {
+            let covered_ids = cutoff.map(|item| self.list_covered(&item, author, events, messages));
+            let covered_ids = covered_ids.unwrap_or_default();
+            marked_ids.extend(messages.keys().filter(|id| !covered_ids.contains(id)));
+        }
+        marked_ids
     }
 
     fn list_cutoffs(&self, author: Author, events: &EventSet) -> Vec<Cutoff<'_>> {
@@ -146,7 +134,9 @@ impl History {
             match self.get_control(removal).find_last_seen(user) {
                 None => cutoffs.extend(list_open_cutoffs(user, removal, &[removal])),
                 Some(last_seen) => cutoffs.push(Some(Item {
-                    event: None,
+                    event: removal,
+                    target: user,
+                    is_amendment: false,
                     last_seen,
                     is_final: true,
                     unread_keys: &[],
@@ -266,38 +256,79 @@ impl History {
                     _ => None,
                 });
                 let (is_final, unix_seconds) = (*is_final, time.filter(|_| !is_final).unwrap_or(0));
-                Some(Item { event: Some(event), last_seen, is_final, unread_keys, unix_seconds })
+                Some(Item {
+                    event,
+                    target: user,
+                    is_amendment: true,
+                    last_seen,
+                    is_final,
+                    unread_keys,
+                    unix_seconds,
+                })
             }
             _ => None,
         });
         items.collect()
     }
 
-    /// Returns `None` for an empty list or a walk that reaches a missing message, which cover by epoch.
-    fn is_covered(
+    /// Returns the epoch of the earliest live grant of the author of the membership event `id`.
+    fn find_admission_epoch(&self, id: Id) -> Option<u32> {
+        let (view, user) =
+            (self.get_view(self.find_event(id)?.key?), self.get_control(id).author.user);
+        let grants = view.iter_grants(user).filter(|(grant, _)| view.is_grant_live(user, *grant));
+        grants.map(|(grant, _)| self.get_rank(grant).0).min()
+    }
+
+    /// Lists those of `messages`, which are the applied ones of `author`, that `item` covers.
+    fn list_covered(
         &self,
-        id: Id,
-        device: Id,
-        last_seen: &[LastSeen],
+        item: &Item,
+        author: Author,
         events: &EventSet,
-        links: &BTreeMap<Id, Option<Id>>,
-    ) -> Option<bool> {
-        let entries = last_seen.iter().filter(|seen| seen.device == device);
+        messages: &BTreeMap<Id, (&Event, &Message)>,
+    ) -> BTreeSet<Id> {
+        let entries = item.last_seen.iter().filter(|seen| seen.device == author.device);
         let (bounds, tips): (Vec<&LastSeen>, Vec<_>) =
             entries.partition(|seen| events.contains(&seen.id));
-        let Event { epoch, body: Body::Message { message, .. }, .. } = self.find_event(id)? else {
-            return None;
-        };
-        let is_above = |bound: &&LastSeen| {
-            message.sequence < bound.sequence
-                && self.find_event(bound.id).is_some_and(|key| *epoch <= key.epoch)
-        };
-        if bounds.iter().any(is_above) {
-            return Some(true);
+        // Each covers the messages with a lower sequence and no higher epoch.
+        let mut limits =
+            Vec::from_iter(bounds.iter().map(|bound| (bound.sequence, self.get_rank(bound.id).0)));
+        if tips.is_empty() && bounds.is_empty() && item.target == author.user {
+            limits.extend(self.find_admission_epoch(item.event).map(|epoch| (u64::MAX, epoch)));
         }
-        let walk = |tip: &&LastSeen| std::iter::successors(Some(tip.id), |id| *links.get(id)?);
-        let covered = BTreeSet::from_iter(tips.iter().flat_map(walk));
-        (tips.len() + bounds.len() > 0 && covered.iter().all(|id| links.contains_key(id)))
-            .then(|| covered.contains(&id))
+        let get_epoch = |id: Id| {
+            let key = self.find_event(id).and_then(|event| event.key);
+            key.filter(|key| events.contains(key)).map_or(u32::MAX, |key| self.get_rank(key).0)
+        };
+
+        let mut covered_ids = BTreeSet::new();
+        let mut pending = Vec::from_iter(tips.iter().map(|tip| tip.id));
+        let mut linked_ids = BTreeSet::new();
+        while let Some(id) = pending.pop() {
+            let Some((_, message)) = messages.get(&id).filter(|_| covered_ids.insert(id)) else {
+                continue;
+            };
+            let Some(previous) = message.previous else { continue };
+            linked_ids.insert(previous);
+            pending.push(previous);
+            if !messages.contains_key(&previous) && tips.iter().all(|tip| tip.id != previous) {
+                limits.push((message.sequence - 1, get_epoch(previous)));
+            }
+        }
+        // An entry that a covered message links to is a gap, which the cutoff's author lacked too.
+        let missing_tips = tips
+            .iter()
+            .filter(|tip| !messages.contains_key(&tip.id) && !linked_ids.contains(&tip.id));
+        limits.extend(missing_tips.map(|tip| (tip.sequence, get_epoch(tip.id))));
+
+        let others = messages.values().filter(|(event, message)| {
+            limits
+                .iter()
+                .any(|&(sequence, epoch)| message.sequence < sequence && event.epoch <= epoch)
+                || event.key.is_some_and(|key| item.unread_keys.contains(&key))
+                || message.sent_at < item.unix_seconds
+        });
+        covered_ids.extend(others.map(|(event, _)| event.id));
+        covered_ids
     }
 }

@@ -5,11 +5,13 @@ mod shrink;
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::str::FromStr;
 
 pub(crate) use generate::Generator;
-pub use generate::{FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED};
+pub use generate::{
+    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, FIRST_ZONE_SEED,
+};
 use serde::{Deserialize, Serialize};
 pub use shrink::shrink_scenario;
 
@@ -31,6 +33,8 @@ pub struct Setup {
     pub seed: u64,
     /// The number of relays.
     pub relay_count: usize,
+    /// Relay `i` is in zone `i % zone_count`.
+    pub zone_count: NonZeroUsize,
     /// The only relay to which [`Step::SetMisbehavior`] applies.
     pub untrusted_relay: Option<usize>,
     /// Each device draws its one-way delay from zero to this.
@@ -235,6 +239,7 @@ impl Default for Setup {
         Self {
             seed: 0,
             relay_count: 4,
+            zone_count: NonZeroUsize::MIN,
             untrusted_relay: None,
             max_delay_ms: 20,
             max_held_per_topic: None,

@@ -45,8 +45,6 @@ pub struct Record {
     withdrawn_causes: BTreeSet<(Id, Id, Id)>,
     /// The `Removal` notices that it has received.
     removal_reports: BTreeSet<Id>,
-    /// By group, the last time at which the user was dropped while the device had drafts.
-    pub drop_times: BTreeMap<Id, Duration>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
     /// The accepted additions, promotions and readmissions that are still in its outbox.
@@ -87,7 +85,6 @@ impl Record {
             drop_causes: BTreeSet::new(),
             withdrawn_causes: BTreeSet::new(),
             removal_reports: BTreeSet::new(),
-            drop_times: BTreeMap::new(),
             grant_calls: Vec::new(),
             queued_grants: Vec::new(),
         }
@@ -174,37 +171,15 @@ impl Record {
         }
     }
 
-    pub fn is_applied(&self, id: Id) -> bool {
-        self.outcomes.get(&id) == Some(&Change::Applied)
+    /// Iterates over the numbers of the messages that are queued.
+    pub fn iter_drafts(&self) -> impl Iterator<Item = usize> {
+        let drafts =
+            self.operations.iter().filter(|(_, (_, state))| *state == OperationState::Queued);
+        drafts.map(|(index, _)| *index)
     }
 
-    /// Lists the received keys of `topic` that have no wrap for the device, and under which a live device
-    /// has announced a removal or leave. What the device seals depends on them.
-    pub fn list_announced_keys(&self, history: &History, topic: Id) -> Vec<Id> {
-        let events = self.outcomes.keys().filter_map(|&id| history.find_event(id));
-        let mut announcements = Vec::new();
-        for event in events.filter(|event| event.topic == topic) {
-            if let Body::Notice {
-                notice: Notice::Announcement { id, kind: kind @ (0 | 1), .. },
-                ..
-            } = event.body
-                && (self.received_ids.contains(&id) || self.is_applied(id))
-                && !history.has_wrap(id, self.author)
-                && let Some(applied) = self.control_events.get(&topic)
-            {
-                let is_signer = |author: &Author| author.device == event.device;
-                let is_live = match self.is_applied(id) {
-                    true => history.get_view(id).roster.iter().any(is_signer),
-                    false => history.evaluate_view(applied).roster.iter().any(is_signer),
-                };
-                announcements.push((id, kind == 1, is_live));
-            }
-        }
-        let has_unknown_admin = (announcements.iter())
-            .any(|&(id, is_promotion, is_live)| is_promotion && is_live && !self.is_applied(id));
-        announcements
-            .retain(|&(_, is_promotion, is_live)| !is_promotion && (is_live || has_unknown_admin));
-        announcements.into_iter().map(|(id, ..)| id).collect()
+    pub fn is_applied(&self, id: Id) -> bool {
+        self.outcomes.get(&id) == Some(&Change::Applied)
     }
 
     /// Returns whether `id` satisfies its dependents.
@@ -215,12 +190,6 @@ impl Record {
     /// Appends `entry`, whose event `history` has unless it is forged.
     pub fn add_entry(&mut self, entry: FeedEntry, history: &History, now: Duration) {
         let event = history.find_event(Id(entry.event_id.0));
-        if let Some(&Event { topic, body: Body::Control(_), .. }) = event
-            && self.operations.values().any(|(_, state)| *state == OperationState::Queued)
-            && self.is_dropped(history, topic)
-        {
-            self.drop_times.insert(topic, now);
-        }
         if let Change::Applied | Change::Opaque | Change::Rejected = entry.change {
             self.outcomes.insert(Id(entry.event_id.0), entry.change);
         }

@@ -83,7 +83,9 @@ impl World {
     pub fn add_relays(&mut self, count: usize) {
         let keys: Vec<_> =
             (0..count).map(|_| SigningKey::generate(&mut self.network.rng)).collect();
-        keys.iter().for_each(|key| self.operator.add_relay(key.public_key()));
+        for (index, key) in (self.relays.len()..).zip(&keys) {
+            self.operator.add_relay(key.public_key(), index % self.setup.zone_count);
+        }
         let topology = self.operator.sign_directory();
         for key in keys {
             let index = self.relays.len();

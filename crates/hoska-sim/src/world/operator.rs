@@ -32,8 +32,10 @@ impl Operator {
         }
     }
 
-    pub fn add_relay(&mut self, id: RelayId) {
-        let (address, zone) = Default::default();
+    pub fn add_relay(&mut self, id: RelayId, zone_index: usize) {
+        // Relays without a zone are in one zone.
+        let zone = if zone_index == 0 { String::new() } else { zone_index.to_string() };
+        let address = String::new();
         self.directory.relays.push(RelayEntry { id, address, zone, is_draining: false });
     }
 

@@ -18,3 +18,4 @@ mod retention;
 mod sealing;
 mod seeds;
 mod support;
+mod unavoidable_drops;

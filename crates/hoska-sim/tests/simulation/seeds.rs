@@ -5,7 +5,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use hoska_sim::scenario::{
-    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, Scenario,
+    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, FIRST_ZONE_SEED,
+    Scenario,
 };
 use hoska_sim::{Promise, Summary, Verbosity, Violation, run_scenario, run_seed};
 
@@ -24,6 +25,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         (FIRST_RELAY_FAULT_SEED, 20),
         (FIRST_OVERLOAD_SEED, 20),
         (FIRST_MEMBERSHIP_FAULT_SEED, 30),
+        (FIRST_ZONE_SEED, 10),
     ];
     for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
         let (_, result) = run_seed(seed, Verbosity::Silent);

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use hoska_device::model::{EventState, MAX_PAGE_LENGTH, Message, OperationState, Order, Status};
-use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Setup, Step};
+use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Scenario, Setup, Step};
 use hoska_sim::{Simulation, Summary, Verbosity};
 use hoska_wire::Envelope;
 
@@ -28,6 +28,14 @@ impl Run {
             is_direct: false,
         });
         run.wait(8000);
+        run
+    }
+
+    /// Performs the steps of a stored scenario.
+    pub fn replay(text: &str) -> Self {
+        let Scenario { setup, steps } = text.parse().unwrap();
+        let mut run = Self { simulation: Simulation::new(&setup, Verbosity::Events) };
+        steps.into_iter().for_each(|step| run.apply(step));
         run
     }
 

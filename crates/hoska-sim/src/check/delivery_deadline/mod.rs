@@ -76,6 +76,10 @@ pub struct Deadlines {
     invitations: BTreeMap<(Id, Id), Vec<(Id, Id)>>,
     /// The index of the send call of each message.
     call_indexes: BTreeMap<Id, usize>,
+    /// By device and message, the drafts that have a path to a relay, and no deadline.
+    blocked_drafts: Vec<(usize, usize)>,
+    /// By device and message, when the latest deadline of a draft started, or it was last blocked.
+    ready_times: BTreeMap<(usize, usize), Duration>,
     /// By device, for the reachable items that it lacks.
     open_deadlines: BTreeMap<(usize, Item), Deadline>,
     /// The last deadlines of items that devices have obtained.
@@ -109,7 +113,12 @@ impl Deadlines {
 
     /// Returns whether the log of `relay` has an intact record of `id`.
     pub fn is_stored(&self, relay: usize, id: Id) -> bool {
-        self.relay_contents.get_store_time(relay, id).is_some()
+        self.find_store_time(relay, id).is_some()
+    }
+
+    /// Returns since when the log of `relay` has had an intact record of `id`.
+    pub fn find_store_time(&self, relay: usize, id: Id) -> Option<Duration> {
+        self.relay_contents.get_store_time(relay, id)
     }
 
     pub fn mark_stale(&mut self) {
@@ -134,7 +143,13 @@ impl Deadlines {
 
     pub fn find_late_deliveries(&self) -> Option<LateDeliveries> {
         let worst = self.late_deliveries.values().max_by_key(|delivery| delivery.lateness)?;
-        Some(LateDeliveries { count: self.late_deliveries.len(), worst: worst.clone() })
+        let items = self.late_deliveries.keys();
+        let draft_count = items.filter(|(_, item)| matches!(item, Item::Draft(_))).count();
+        Some(LateDeliveries {
+            count: self.late_deliveries.len(),
+            draft_count,
+            worst: worst.clone(),
+        })
     }
 }
 
@@ -196,6 +211,16 @@ fn check_open_deadlines(simulation: &mut Simulation) {
             let has_backlog = deadline.time > deadline.start_time + DELIVERY_TIMEOUT;
             simulation.summary.count("deadlines checked", 1);
             simulation.summary.count("deadlines extended by a backlog", has_backlog.into());
+            if let Item::Draft(_) = item {
+                let delay = time.saturating_sub(deadline.start_time).as_secs();
+                simulation.summary.count("drafts queued on a connected device", 1);
+                simulation
+                    .summary
+                    .count("drafts queued there for 1 s or more", (delay >= 1).into());
+                simulation
+                    .summary
+                    .count("drafts queued there for 3 s or more", (delay >= 3).into());
+            }
             simulation.deadlines.past_deadlines.insert((device, item), deadline);
         }
         completion_time.is_none()
@@ -228,6 +253,8 @@ fn compute_deadlines(simulation: &mut Simulation) {
         }
         recipients.push((device, paths, groups));
     }
+    let Deadlines { blocked_drafts, ready_times, .. } = &mut simulation.deadlines;
+    ready_times.extend(blocked_drafts.drain(..).map(|draft| (draft, now)));
     simulation.deadlines.members.update(members, now);
 
     let backlogs = &Backlogs::new(simulation, &relay_paths);
@@ -239,5 +266,16 @@ fn compute_deadlines(simulation: &mut Simulation) {
         open_deadlines
             .extend(deadlines.filter_map(|(item, deadline)| Some(((device, item), deadline?))));
     }
-    simulation.deadlines.open_deadlines = open_deadlines;
+    let Simulation { deadlines, records, .. } = simulation;
+    for &(device, ..) in &recipients {
+        for index in records[device].iter_drafts() {
+            match open_deadlines.get(&(device, Item::Draft(index))) {
+                Some(deadline) => {
+                    _ = deadlines.ready_times.insert((device, index), deadline.start_time)
+                }
+                None => deadlines.blocked_drafts.push((device, index)),
+            }
+        }
+    }
+    deadlines.open_deadlines = open_deadlines;
 }

@@ -55,6 +55,12 @@ pub fn find_completion_time(
     }
 }
 
+/// Returns since when `device` has been allowed to seal the draft of the message `index`.
+fn get_ready_time(simulation: &Simulation, device: usize, index: usize) -> Duration {
+    let ready_time = simulation.deadlines.ready_times.get(&(device, index)).copied();
+    simulation.sends[index].time.max(ready_time.unwrap_or_default())
+}
+
 /// Returns whether promise 6 covers `item` itself, and not only as a dependency.
 pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
     let record = &simulation.records[device];
@@ -93,10 +99,7 @@ impl<'a> Recipient<'a> {
         let record = self.get_record();
         // In this order dependencies come first, which bounds the recursion.
         let events = simulation.deadlines.event_ids.iter().filter(|&&id| !record.is_settled(id));
-        let drafts =
-            record.operations.iter().filter(|(_, (_, state))| *state == OperationState::Queued);
-        let items =
-            events.map(|&id| Item::Event(id)).chain(drafts.map(|(&index, _)| Item::Draft(index)));
+        let items = events.map(|&id| Item::Event(id)).chain(record.iter_drafts().map(Item::Draft));
         for item in items.filter(|&item| is_promised(simulation, device, item)) {
             self.get_deadline(item);
         }
@@ -120,20 +123,7 @@ impl<'a> Recipient<'a> {
             Item::ContentKey(id) | Item::ControlKey(id) => {
                 self.compute_share_deadline(item, find_event(id)?.topic)
             }
-            Item::Draft(index) => {
-                let call = &self.simulation.sends[index];
-                let drop_time = self.get_record().drop_times.get(&call.group).copied();
-                let deadline =
-                    self.compute_seal_deadline(call.time.max(drop_time.unwrap_or_default()));
-                let history = &self.simulation.history;
-                let mut keys =
-                    self.get_record().list_announced_keys(history, call.group).into_iter();
-                deadline.and_then(|deadline| {
-                    keys.try_fold(deadline, |latest, id| {
-                        Some(latest.max(self.get_deadline(Item::Event(id))?))
-                    })
-                })
-            }
+            Item::Draft(index) => self.compute_draft_deadline(index),
         };
         self.deadlines.insert(item, deadline);
         deadline
@@ -222,6 +212,34 @@ impl<'a> Recipient<'a> {
         Some(deadline.max(self.compute_key_deadline(topic, |_| true)?))
     }
 
+    /// A saved exclusion binds a draft, which therefore depends on each exclusion that the device can
+    /// receive, and can open only with the help of a member.
+    fn compute_draft_deadline(&mut self, index: usize) -> Option<Deadline> {
+        let (simulation, record) = (self.simulation, self.get_record());
+        let (history, control_ids) = (&simulation.history, &simulation.deadlines.control_ids);
+        let call = &simulation.sends[index];
+        let mut deadline =
+            self.compute_seal_deadline(get_ready_time(simulation, self.device, index))?;
+        let ids = control_ids.get(&call.group).into_iter().flatten();
+        for event in ids.filter_map(|&id| history.find_event(id)) {
+            if history.is_hidden_exclusion(event, record.author) && self.can_receive(event) {
+                deadline = deadline.max(self.get_deadline(Item::Event(event.id))?);
+            }
+        }
+        Some(deadline)
+    }
+
+    /// Returns whether the device or a relay that it reaches has `event`.
+    fn can_receive(&self, event: &Event) -> bool {
+        let record = self.get_record();
+        record.is_applied(event.id)
+            || record.received_ids.contains(&event.id)
+            || self
+                .paths
+                .iter()
+                .any(|path| self.simulation.deadlines.is_stored(path.replica, event.id))
+    }
+
     fn compute_seal_deadline(&self, call_time: Duration) -> Option<Deadline> {
         let paths = self.paths.iter().filter(|path| matches!(path.nodes[0], Node::Relay(_)));
         let get_deadline = |path: &Path| {
@@ -289,13 +307,12 @@ impl<'a> Recipient<'a> {
         let Self { simulation, .. } = self;
         let record = &simulation.records[source];
         let mut time = *record.apply_times.get(&event.id)?;
-        // The deadline of a message starts at the send call, however late it is sealed.
-        let call =
-            simulation.deadlines.call_indexes.get(&event.id).map(|&index| &simulation.sends[index]);
-        if let Some(call) =
-            call.filter(|call| call.device == source && time == simulation.seals[&event.id].time)
+        // The deadline of a message starts with that of its draft, however late it is sealed.
+        if let Some(&index) = simulation.deadlines.call_indexes.get(&event.id)
+            && simulation.sends[index].device == source
+            && time == simulation.seals[&event.id].time
         {
-            time = call.time;
+            time = time.min(get_ready_time(simulation, source, index));
         }
         match self.find_join_time(event.topic, source) {
             Some(join_time) => Some(time.max(join_time)),
@@ -329,7 +346,8 @@ impl<'a> Recipient<'a> {
         self.simulation.deadlines.members.get(&(self.device, topic, member))
     }
 
-    /// Returns whether `node` is a relay that has not deleted `event`.
+    /// Returns whether `node` is a relay that has not deleted `event`. The product's answer can only
+    /// add a deadline to those that follow from the promise.
     fn is_retained(&self, node: Node, event: &Event) -> bool {
         let Node::Relay(relay) = node else { return false };
         let core = self.simulation.world.relays[relay].get_core();

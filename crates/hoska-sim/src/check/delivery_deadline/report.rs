@@ -17,6 +17,8 @@ use crate::world::{ProcessState, World};
 pub struct LateDeliveries {
     /// The number of pairs of an event or draft and a device that were late.
     pub count: usize,
+    /// How many of those are drafts.
+    pub draft_count: usize,
     /// The one with the greatest lateness.
     pub worst: LateDelivery,
 }

@@ -17,10 +17,16 @@ pub struct Screen {
     pub user: Id,
     /// Whether it shows that it takes part.
     pub is_member: bool,
-    /// Whether it shows that its user was removed.
-    is_removed: bool,
-    pub is_admin: bool,
+    pub membership: Membership,
     pub members: BTreeSet<Id>,
+    pub admins: BTreeSet<Id>,
+    pub dropped_users: BTreeSet<Id>,
+}
+
+impl Screen {
+    pub fn is_admin(&self) -> bool {
+        self.admins.contains(&self.user)
+    }
 }
 
 /// Reads `topic` on those of `devices` that show it and that nobody has excluded.
@@ -41,14 +47,15 @@ pub fn read_screens(
             result => result?,
         };
         let members = details.members.iter();
+        let admins = members.clone().filter(|member| member.role == Role::Admin);
         screens.push(Screen {
             device,
             user: author.user,
             is_member: details.summary.is_member,
-            is_removed: details.summary.membership == Membership::Removed,
-            is_admin: (members.clone())
-                .any(|member| Id(member.user_id.0) == author.user && member.role == Role::Admin),
+            membership: details.summary.membership,
             members: members.map(|member| Id(member.user_id.0)).collect(),
+            admins: admins.map(|member| Id(member.user_id.0)).collect(),
+            dropped_users: details.dropped_users.iter().map(|user| Id(user.user_id.0)).collect(),
         });
     }
     Ok(screens)
@@ -60,9 +67,9 @@ pub fn check_members(
     topic: Id,
     screens: &[Screen],
 ) -> Result<(), Violation> {
-    for Screen { device, is_removed, .. } in screens {
+    for Screen { device, membership, .. } in screens {
         ensure!(
-            !is_removed,
+            *membership != Membership::Removed,
             StaysOrIsTold,
             "nobody has removed device {device} from {topic:?}, and it shows `removed`"
         );

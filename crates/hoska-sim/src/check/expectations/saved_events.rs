@@ -1,6 +1,9 @@
 //! What was saved before its author's exclusion stands: a message is not marked, and a grant admits.
 
+use std::collections::BTreeSet;
+
 use hoska_device::ErrorCategory;
+use hoska_device::model::Membership;
 use hoska_wire::{EventId, Topic};
 
 use super::calls::{Exclusion, ExclusionKind, get_author, iter_grants};
@@ -39,19 +42,23 @@ pub fn check_synced_devices(
         let is_leave = simulation.records[exclusion.device].author.user == exclusion.user;
         members().any(|screen| match exclusion.kind {
             ExclusionKind::Devices => screen.device == exclusion.device,
-            _ => screen.is_admin && (is_leave || screen.device == exclusion.device),
+            _ => screen.is_admin() && (is_leave || screen.device == exclusion.device),
         })
     };
     let must_stand = |event: &&Event| {
         list_later_exclusions(simulation, event).is_some_and(|list| list.iter().all(has_decider))
     };
-    for Screen { user, .. } in screens {
+    for screen @ Screen { user, .. } in screens {
         for grant in iter_grants(&simulation.history, topic, *user).filter(must_stand) {
-            for observer in screens {
+            for observer in members() {
+                let is_told = || {
+                    observer.dropped_users.contains(user)
+                        && screen.membership == Membership::Dropped
+                };
                 ensure!(
                     observer.members.contains(user)
-                        || !observer.is_member
-                        || !simulation.records[observer.device].is_applied(grant.id),
+                        || !simulation.records[observer.device].is_applied(grant.id)
+                        || is_told() && may_be_dropped(simulation, grant, observer, screens),
                     SavedStands,
                     "device {} has dropped {user:?}, whose grant was saved before the exclusion: {}",
                     observer.device,
@@ -67,6 +74,39 @@ pub fn check_synced_devices(
         members().try_for_each(|screen| check_not_marked(simulation, screen.device, topic, id))?;
     }
     Ok(())
+}
+
+/// Returns whether no admin can tell the saved `grant` from that of an accomplice: a partition has
+/// hidden it from the excluding device, or it promotes its user and every earlier admin is away.
+fn may_be_dropped(
+    simulation: &Simulation,
+    grant: &Event,
+    observer: &Screen,
+    screens: &[Screen],
+) -> bool {
+    let Simulation { history, expectations, world, deadlines, .. } = simulation;
+    let was_hidden = |exclusion: &Exclusion| {
+        let faults = &expectations.relay_faults;
+        let is_source = |relay: usize| {
+            deadlines.find_store_time(relay, grant.id).is_some_and(|time| time <= exclusion.time)
+                && !faults.was_faulty_since(world, relay, exclusion.time)
+                && faults.was_reachable_since(world, (exclusion.device, relay), exclusion.time)
+        };
+        faults.was_partitioned_since(world, exclusion.time)
+            && !(0..world.relays.len()).any(is_source)
+    };
+    let is_senior = |user: &&Id| {
+        iter_grants(history, grant.topic, **user).any(|earlier| {
+            history.get_control(earlier.id).grants_admin(**user)
+                && (earlier.epoch, earlier.id) < (grant.epoch, grant.id)
+        })
+    };
+    let senior_admins = BTreeSet::from_iter(observer.admins.iter().filter(is_senior));
+    let control = history.get_control(grant.id);
+    let lacks_ratifier = control.list_grants().iter().any(|(user, _)| control.grants_admin(*user))
+        && !senior_admins.is_empty()
+        && !screens.iter().any(|screen| senior_admins.contains(&screen.user));
+    lacks_ratifier || list_later_exclusions(simulation, grant).into_iter().flatten().any(was_hidden)
 }
 
 /// Lists the exclusions that affect the author of `event` or of a grant before it. Returns `None`

@@ -7,7 +7,8 @@ use super::Generator;
 use crate::Simulation;
 use crate::scenario::{CrashKind, Direction, Misbehavior, Node, Step};
 
-const MAX_RELAY_COUNT: usize = 6;
+/// A network that starts with fewer relays grows to this many, and another by one.
+const MAX_SMALL_RELAY_COUNT: usize = 6;
 
 impl Generator {
     pub(super) fn draw_offline_period(&mut self, simulation: &Simulation) -> Option<Step> {
@@ -100,7 +101,8 @@ impl Generator {
     }
 
     pub(super) fn draw_directory_change(&mut self, simulation: &Simulation) -> Option<Step> {
-        if self.rng.random() && simulation.world.relays.len() < MAX_RELAY_COUNT {
+        let max_count = MAX_SMALL_RELAY_COUNT.max(self.setup.relay_count + 1);
+        if self.rng.random() && simulation.world.relays.len() < max_count {
             return Some(Step::AddRelay);
         }
         let relay = self.choose_relay(simulation)?;

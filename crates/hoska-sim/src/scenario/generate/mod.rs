@@ -5,8 +5,10 @@ mod faults;
 mod membership_faults;
 mod operations;
 mod overload;
+mod zones;
 
 use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -70,6 +72,14 @@ const MEMBERSHIP_FAULT_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_reconnection, 3),
 ];
 
+/// Like [`DRAWERS`], for the outages that a network with zones tolerates.
+const ZONE_DRAWERS: [(Drawer, u32); 4] = [
+    (Generator::draw_correlated_outage, 10),
+    (Generator::draw_removal, 5),
+    (Generator::draw_reconnection, 4),
+    (Generator::draw_long_wait, 4),
+];
+
 /// Seeds from this one on enable every kind of relay fault, so that those overlap.
 pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 
@@ -78,6 +88,9 @@ pub const FIRST_OVERLOAD_SEED: u64 = 2_000_000_000;
 
 /// Seeds from this one on enable every kind of membership membership fault instead.
 pub const FIRST_MEMBERSHIP_FAULT_SEED: u64 = 3_000_000_000;
+
+/// Seeds from this one on have seven to twelve relays in zones instead, of which two or a zone fail.
+pub const FIRST_ZONE_SEED: u64 = 4_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -94,10 +107,14 @@ impl Generator {
     pub fn new(seed: u64) -> Self {
         // The world has its own generator, so that a replay of the steps makes the same draws.
         let mut rng = StdRng::seed_from_u64(!seed);
-        let relay_count = rng.random_range(3..=5);
+        let (relay_count, zone_count) = match seed >= FIRST_ZONE_SEED {
+            true => (rng.random_range(7..=12), rng.random_range(3..=4)),
+            false => (rng.random_range(3..=5), 1),
+        };
         let setup = Setup {
             seed,
             relay_count,
+            zone_count: NonZeroUsize::new(zone_count).expect("zone_count is positive"),
             untrusted_relay: Some(rng.random_range(0..relay_count)),
             max_delay_ms: [2, 20, 20, 100][rng.random_range(0..4)],
             max_released_count: None,
@@ -116,7 +133,9 @@ impl Generator {
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
-        if seed >= FIRST_MEMBERSHIP_FAULT_SEED {
+        if seed >= FIRST_ZONE_SEED {
+            drawers.extend(ZONE_DRAWERS);
+        } else if seed >= FIRST_MEMBERSHIP_FAULT_SEED {
             drawers.extend(MEMBERSHIP_FAULT_DRAWERS);
             drawers.extend(ADMINISTRATION_DRAWERS);
         } else if seed >= FIRST_OVERLOAD_SEED {
@@ -163,8 +182,14 @@ impl Generator {
 
     /// Schedules `step` for a few draws later. The scenario may end before that.
     fn plan_repair(&mut self, step: Step) {
-        let due = self.remaining_count.checked_sub(self.rng.random_range(1..=10));
-        self.repairs.extend(due.map(|due| (due, step)));
+        self.plan_repairs([step]);
+    }
+
+    /// Like [`Self::plan_repair`], for steps that are due together.
+    fn plan_repairs(&mut self, steps: impl IntoIterator<Item = Step>) {
+        if let Some(due) = self.remaining_count.checked_sub(self.rng.random_range(1..=10)) {
+            self.repairs.extend(steps.into_iter().map(|step| (due, step)));
+        }
     }
 
     /// Chooses a device and a group in which the device considers itself live, rightly or not.
