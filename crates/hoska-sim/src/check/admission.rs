@@ -104,7 +104,9 @@ pub fn check_grants_are_sealed(
         let topic = Topic(simulation.groups[group].0);
         let membership = simulation.engine(device).get_group_summary(topic)?.membership;
         ensure!(
-            matches!(membership, Membership::Dropped | Membership::DevicePending),
+            matches!(membership, Membership::Dropped | Membership::DevicePending)
+                || simulation.records[device]
+                    .has_reverted_removal(&simulation.history, Id(topic.0)),
             Refusal,
             "the grant of {user:?} is still queued on device {device}"
         );

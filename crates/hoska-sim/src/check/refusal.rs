@@ -1,8 +1,7 @@
 //! Promise 7. A send that was accepted is saved or fails visibly, and one that was refused is gone.
 
-use hoska_device::model::{Membership, Operation, OperationState};
+use hoska_device::model::{Operation, OperationState};
 use hoska_device::{Error, ErrorCategory};
-use hoska_wire::Topic;
 
 use super::admission::check_grants_are_sealed;
 use super::ensure;
@@ -68,14 +67,13 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
     for device in list_sides(simulation).into_iter().flat_map(|side| side.devices) {
         check_grants_are_sealed(simulation, device)?;
         simulation.observe_operations(device)?;
-        for (index, (_, state)) in simulation.records[device].operations.clone() {
-            let topic = simulation.sends[index].group;
+        for (index, (id, state)) in simulation.records[device].operations.clone() {
             let is_final = match state {
                 OperationState::Saved | OperationState::Failed => true,
-                // The draft waits for a readmission, and the device says so.
+                // Another promise takes precedence, and the device says so.
                 OperationState::Queued => {
-                    simulation.engine(device).get_group_summary(Topic(topic.0))?.membership
-                        == Membership::Dropped
+                    simulation.deadlines.is_blocked(device, index)
+                        && simulation.engine(device).get_operation(id)?.error.is_some()
                 }
                 OperationState::Sealed => false,
             };

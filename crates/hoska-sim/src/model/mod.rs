@@ -15,6 +15,7 @@ mod membership;
 mod objections;
 mod permission;
 mod proof;
+mod readmission;
 mod user_log;
 
 use std::fmt;

@@ -128,6 +128,12 @@ impl Record {
             })
     }
 
+    /// Returns whether a member of `topic` has been removed, and nobody else has added it again.
+    pub fn has_reverted_removal(&self, history: &History, topic: Id) -> bool {
+        let events = self.control_events.get(&topic);
+        events.is_some_and(|events| !history.list_reverted_removals(events).is_empty())
+    }
+
     /// Returns whether someone who could have removed the user has reported a removal that stands. A
     /// device that the group has not admitted may believe any member.
     pub fn has_removal_report(&self, history: &History, topic: Id) -> bool {

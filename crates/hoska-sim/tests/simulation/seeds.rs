@@ -1,5 +1,6 @@
 //! Random scenarios, and those that have failed before.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
@@ -14,6 +15,8 @@ use hoska_sim::{Promise, Summary, Verbosity, Violation, run_scenario, run_seed};
 const SEED_COUNT: u64 = 4;
 /// Lateness depends on a race, which most seeds win.
 const LATE_SEED_COUNT: u64 = 16;
+/// An open violation can depend on a race too. Its scenario runs with further seeds until one shows it.
+const MAX_OPEN_SEED_COUNT: u64 = 96;
 /// A scenario of `known-failures` that is later than this shows another defect than the known one.
 const MAX_KNOWN_LATENESS: Duration = Duration::from_secs(10);
 
@@ -118,9 +121,14 @@ fn check_stored_scenarios(
         let text = fs::read_to_string(&path).unwrap();
         let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
         assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
-        let violations = list_violations(&text.parse().unwrap(), seed_count);
+        let scenario = text.parse().unwrap();
+        let mut violations = list_violations(&scenario, 0..seed_count);
         if directory_name == "open-violations" && violations.is_empty() {
-            failures.push(format!("{path:?} passes; move it to regressions"));
+            let mut offsets = seed_count..MAX_OPEN_SEED_COUNT;
+            violations.extend(offsets.find_map(|it| list_violations(&scenario, it..it + 1).pop()));
+            if violations.is_empty() {
+                failures.push(format!("{path:?} passes; move it to regressions"));
+            }
         }
         for (seed, violation) in violations {
             if expected != Some(&format!("{:?}", violation.promise)) {
@@ -134,16 +142,15 @@ fn check_stored_scenarios(
     expected_violations
 }
 
-fn list_violations(scenario: &Scenario, seed_count: u64) -> Vec<(u64, Violation)> {
+fn list_violations(scenario: &Scenario, seed_offsets: Range<u64>) -> Vec<(u64, Violation)> {
     let find_violation = |seed_offset: u64| {
         let mut scenario = scenario.clone();
         scenario.setup.seed += seed_offset;
         Some((scenario.setup.seed, run_scenario(&scenario, Verbosity::Silent).err()?))
     };
     thread::scope(|scope| {
-        let threads = Vec::from_iter(
-            (0..seed_count).map(|offset| scope.spawn(move || find_violation(offset))),
-        );
+        let threads =
+            Vec::from_iter(seed_offsets.map(|offset| scope.spawn(move || find_violation(offset))));
         threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
     })
 }

@@ -121,6 +121,11 @@ impl Deadlines {
         self.relay_contents.get_store_time(relay, id)
     }
 
+    /// Returns whether the draft of the message `index` has no deadline, although `device` is connected.
+    pub fn is_blocked(&self, device: usize, index: usize) -> bool {
+        self.blocked_drafts.contains(&(device, index))
+    }
+
     pub fn mark_stale(&mut self) {
         self.is_stale = true;
     }

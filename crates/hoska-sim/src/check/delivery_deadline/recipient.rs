@@ -65,9 +65,10 @@ fn get_ready_time(simulation: &Simulation, device: usize, index: usize) -> Durat
 pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
     let record = &simulation.records[device];
     let Item::Event(id) = item else {
-        // The drafts of a dropped user wait for its readmission.
-        return matches!(item, Item::Draft(index)
-            if !record.is_dropped(&simulation.history, simulation.sends[index].group));
+        let Item::Draft(index) = item else { return false };
+        let (history, topic) = (&simulation.history, simulation.sends[index].group);
+        // A dropped user is no member, and promise 5 forbids sealing for a removed one.
+        return !record.is_dropped(history, topic) && !record.has_reverted_removal(history, topic);
     };
     simulation.history.find_event(id).is_some_and(|event| match &event.body {
         // Any one invitation lets a device find a group, so an author need not publish each. The
