@@ -237,6 +237,9 @@ impl Engine {
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
         transaction.finish_operation()?;
+        if !is_unmeasured && self.connection.total_changes() != change_count {
+            transaction.memory.sync_evidence.write_times(&transaction.gate)?;
+        }
         *output =
             Some(Output { value, is_read_only: self.connection.total_changes() == change_count });
         transaction.commit(|priority| match self.migration {

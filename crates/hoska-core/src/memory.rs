@@ -18,6 +18,7 @@ use crate::Environment;
 use crate::events::repair::AnswerLog;
 use crate::groups::keyring::KeyAccess;
 use crate::groups::revocation_order::RevocationOrder;
+use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
 use hoska_sync::store::{Changes, SyncTime, UploadPosition};
 
@@ -53,7 +54,7 @@ pub struct Memory {
     pub history_deadlines: BTreeMap<Topic, SyncTime>,
     /// When their restored drafts fail instead.
     pub restored_draft_deadlines: BTreeMap<Topic, SyncTime>,
-    /// Groups with a grant of this device for which no lookup has ended.
+    /// Groups with a member for whose sealed grant no lookup has ended.
     pub groups_awaiting_lookups: BTreeSet<Topic>,
     /// When the last lookup for a grant of this device has ended, by group.
     pub lookup_times: BTreeMap<Topic, SyncTime>,
@@ -64,6 +65,8 @@ pub struct Memory {
     pub synced_topics: BTreeSet<Topic>,
     /// The device has the control events that were saved before these times.
     pub sync_times: BTreeMap<Topic, SyncTime>,
+    pub sync_evidence: SyncEvidence,
+    pub ratification_waits: RatificationWaits,
     pub sync_clock: SyncClock,
     pub are_relays_unreachable: bool,
     /// If set, LAN peers stand in for relays in these groups only.
@@ -132,6 +135,8 @@ impl Memory {
             synced_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
+            sync_evidence: SyncEvidence::default(),
+            ratification_waits: RatificationWaits::default(),
             sync_clock: SyncClock::default(),
             are_relays_unreachable: false,
             redialed_groups: None,
@@ -211,6 +216,13 @@ impl Memory {
             self.outdated_topics.borrow_mut().insert(topic);
         }
         is_synced
+    }
+
+    /// Like [`Self::is_synced`], by the evidence of relays alone.
+    pub fn has_confirmed_sync(&self, topic: Topic) -> bool {
+        let min_time = self.sync_clock.get_min_sync_time();
+        let is_confirmed = |topic| self.sync_evidence.is_confirmed_since(topic, min_time);
+        self.follows_relays(topic) && is_confirmed(topic) && is_confirmed(self.get_inbox())
     }
 
     /// Returns whether relays are unreachable, also for the attempts since `topic` has had work.

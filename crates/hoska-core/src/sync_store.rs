@@ -1,7 +1,7 @@
 //! The engine as the sync protocol sees it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_gate::{MissingCursor, Outcome, State};
 use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
@@ -131,6 +131,16 @@ impl SyncStore for Engine {
             Some(time) => self.memory.sync_times.insert(topic, time),
             None => self.memory.sync_times.remove(&topic),
         };
+        if time.is_none() {
+            self.memory.sync_evidence.discard_confirmation(topic);
+        }
+    }
+
+    fn confirm_sync_time(&mut self, topic: Topic, time: SyncTime) {
+        let age = self.memory.advance_clock().saturating_sub(time);
+        let now = (self.memory.environment.clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let unix_ms = now.saturating_sub(age).as_millis() as u64;
+        self.memory.sync_evidence.record_confirmation(topic, time, unix_ms);
     }
 
     fn set_relays_unreachable(&mut self, are_unreachable: bool) {
@@ -309,6 +319,7 @@ impl SyncStore for Engine {
     }
 
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
+        self.memory.ratification_waits.advance(elapsed);
         let rotation_delay = self.memory.rotation_delay.map(|delay| delay.saturating_sub(elapsed));
         let requests = self.transact(|transaction| {
             if rotation_delay == Some(Duration::ZERO) {

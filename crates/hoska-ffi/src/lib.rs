@@ -9,6 +9,7 @@ mod device;
 mod error;
 mod provision;
 mod reading;
+mod sealing;
 mod storage;
 mod text;
 mod transfer;

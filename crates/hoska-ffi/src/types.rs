@@ -92,6 +92,9 @@ struct GroupSummary {
     is_closed: bool,
     needs_upgrade: bool,
     dropped_count: u64,
+    absence_count: u64,
+    has_absence: bool,
+    sealing_blocker: Option<SealingBlocker>,
     restored_count: u64,
     unread_count: u64,
     urgent_count: u64,
@@ -112,6 +115,7 @@ struct GroupDetails {
     members_with_absence: Vec<UserId>,
     queued_changes: Vec<QueuedChange>,
     queued_rename: Option<QueuedRename>,
+    unsynced_sealing: UnsyncedSealing,
     blocked_by: Vec<UserId>,
 }
 
@@ -201,6 +205,9 @@ struct Operation {
     location: Option<Location>,
     attachment: Option<Attachment>,
     sent_at_ms: Option<u64>,
+    blocker: Option<SealingBlocker>,
+    sealed_unsynced: bool,
+    last_sync_ms: Option<u64>,
 }
 
 #[uniffi::remote(Record)]
@@ -240,6 +247,7 @@ struct Message {
     text: Option<String>,
     parent: Option<EventId>,
     after_removal: bool,
+    sealed_unsynced: bool,
     follows_gap: bool,
     sent_at_ms: u64,
     urgent: bool,
@@ -324,6 +332,8 @@ enum MembershipAction {
     Rename,
     Close,
     DismissKeys,
+    HoldUnsyncedSealing,
+    AllowUnsyncedSealing,
 }
 
 #[uniffi::remote(Enum)]

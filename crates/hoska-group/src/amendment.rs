@@ -70,6 +70,10 @@ pub(crate) enum Amendment {
     DismissKeys {
         keys: Vec<EventId>,
     },
+    /// With `is_held`, devices seal nothing that relays have not confirmed the members for.
+    SetUnsyncedSealing {
+        is_held: bool,
+    },
 }
 
 impl Amendment {

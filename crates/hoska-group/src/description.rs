@@ -36,6 +36,11 @@ pub enum Action {
     Close,
     /// Ends the wait for keys that no connected member can open.
     DismissKeys,
+    /// Sets whether devices keep their drafts queued while relays cannot confirm the members.
+    SetUnsyncedSealing {
+        /// True if they do.
+        is_held: bool,
+    },
 }
 
 impl ControlEvent {
@@ -84,6 +89,7 @@ fn describe_amendment(amendment: Amendment, author: UserId) -> Option<Action> {
         Amendment::Rename { name } => Action::Rename(name),
         Amendment::Close => Action::Close,
         Amendment::DismissKeys { .. } => Action::DismissKeys,
+        Amendment::SetUnsyncedSealing { is_held } => Action::SetUnsyncedSealing { is_held },
         Amendment::Succeed { name } => Action::Grant { user: author, name, role: Role::Admin },
     })
 }

@@ -46,7 +46,7 @@ pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{
     Announcement, AnnouncementKind, Authored, DecisionOptions, Group, GroupInbox, KeyOptions,
-    KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, create_group,
+    KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, MembershipGap, create_group,
 };
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,
@@ -56,7 +56,7 @@ pub use identity::{
 };
 pub use identity::{find_contacts, normalize_characters};
 pub use membership::{
-    Cutoff, Decision, DroppedUser, KeyView, Member, MembershipGap, RosterEntry, SyncProgress, View,
+    Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
 };
 pub use message::{
     Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,

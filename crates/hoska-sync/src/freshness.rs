@@ -105,6 +105,9 @@ impl Freshness {
         if let Some(time) = confirmation_time {
             self.fallbacks.remove(&topic);
             self.record_sync_time(store, topic, time);
+            if time >= self.gap_time {
+                store.confirm_sync_time(topic, time);
+            }
         } else {
             self.fallbacks.entry(topic).or_insert(Fallback::new(fallback_timeout, now));
         }

@@ -141,8 +141,11 @@ pub enum LookupOutcome {
     /// Two complete replicas have answered, over paths without a common relay, and no replica is
     /// unreachable.
     Complete,
-    /// The reachable relays could not provide that in time.
+    /// The reachable relays cannot provide that.
     Partial,
+    /// Nothing waits for it, because the user has chosen so or the grant admits nobody. No running
+    /// lookup ends with this.
+    Waived,
 }
 
 /// The lookups that have ended.
@@ -221,6 +224,10 @@ pub trait SyncStore {
     /// are sealed only while their group and the inbox are followed, and the times of both are at
     /// most [`MAX_SYNC_AGE`] old.
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>);
+
+    /// Like [`Self::set_sync_time`], for a `time` that a quorum of relays vouches for, and that no
+    /// timeout has replaced. It counts until that method is called with `None`.
+    fn confirm_sync_time(&mut self, topic: Topic, time: SyncTime);
 
     /// Records whether the device has failed to reach relays, so that LAN peers stand in for them.
     fn set_relays_unreachable(&mut self, are_unreachable: bool);

@@ -121,6 +121,10 @@ pub enum MembershipAction {
     Close,
     /// Lets members send although they cannot open some keys, which may hide a removal.
     DismissKeys,
+    /// Sets the group's `unsynced_sealing` to `hold`.
+    HoldUnsyncedSealing,
+    /// Sets it to `allow`.
+    AllowUnsyncedSealing,
 }
 
 /// The state of a received event.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceId, GroupId, Sequence, UserId};
+use super::{DeviceId, GroupId, SealingBlocker, Sequence, UnsyncedSealing, UserId};
 
 /// What a member may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +115,16 @@ pub struct GroupSummary {
     pub needs_upgrade: bool,
     /// The dropped users about whom this user can decide. It is 0 unless it is an admin of an open group.
     pub dropped_count: u64,
+    /// The length of `members_with_absence` for an admin of an open group, and otherwise 0.
+    #[serde(default)]
+    pub absence_count: u64,
+    /// Whether this user is in `members_with_absence`.
+    #[serde(default)]
+    pub has_absence: bool,
+    /// What keeps this device's first queued draft or change waiting. Without one, what would keep a
+    /// draft waiting even with a connection.
+    #[serde(default)]
+    pub sealing_blocker: Option<SealingBlocker>,
     /// The sends, additions and removals from a backup or a copy that the user must repeat or discard.
     #[serde(default)]
     pub restored_count: u64,
@@ -167,8 +177,8 @@ pub struct GroupDetails {
     pub members: Vec<Member>,
     /// The users whose `membership` is `dropped`, by ascending ID.
     pub dropped_users: Vec<DroppedUser>,
-    /// The members who were dropped, and were added or promoted without the messages of that time, by
-    /// ascending ID. A readmission gives them those.
+    /// The members who have missed messages while they were dropped, by ascending ID. An admin can
+    /// restore those, which may include messages from before their addition.
     #[serde(default)]
     pub members_with_absence: Vec<UserId>,
     /// This device's additions and leaves that wait for earlier drafts or a sync, or have failed,
@@ -176,6 +186,9 @@ pub struct GroupDetails {
     pub queued_changes: Vec<QueuedChange>,
     /// This device's rename that waits for a sync or an export, or has failed.
     pub queued_rename: Option<QueuedRename>,
+    /// What devices do with a draft when relays cannot confirm the members.
+    #[serde(default)]
+    pub unsynced_sealing: UnsyncedSealing,
     /// The members because of whose notice or event this device shows `dropped` or `needs_upgrade`,
     /// by ascending ID. If that is false, removing them ends it.
     pub blocked_by: Vec<UserId>,

@@ -83,6 +83,9 @@ pub struct Message {
     pub parent: Option<EventId>,
     /// The author is no longer live, and the removal did not cover this message.
     pub after_removal: bool,
+    /// Whether this device has sealed it although relays had not confirmed the group's members.
+    #[serde(default)]
+    pub sealed_unsynced: bool,
     /// The previous message of the author's device has not arrived.
     pub follows_gap: bool,
     /// The author's clock, in milliseconds since 1970. It does not affect the order.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attachment, EventId, GroupId, Location, OperationId, RelayId};
+use super::{Attachment, EventId, GroupId, Location, OperationId, RelayId, SealingBlocker};
 
 /// The progress of a send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,4 +47,14 @@ pub struct Operation {
     pub attachment: Option<Attachment>,
     /// When a queued or failed draft was written, in milliseconds since 1970.
     pub sent_at_ms: Option<u64>,
+    /// What a queued draft waits for. A restored one, which waits for the user, has only `error`.
+    #[serde(default)]
+    pub blocker: Option<SealingBlocker>,
+    /// Whether it was sealed although relays had not confirmed the group's members, so that someone
+    /// whose removal had not arrived can read it.
+    #[serde(default)]
+    pub sealed_unsynced: bool,
+    /// With `sealed_unsynced`, the last confirmation before that, in milliseconds since 1970.
+    #[serde(default)]
+    pub last_sync_ms: Option<u64>,
 }

@@ -138,6 +138,12 @@ fn convert_action(action: Action) -> MembershipChange {
         Action::Rename(name) => (MembershipAction::Rename, None, Some(name), None),
         Action::Close => (MembershipAction::Close, None, None, None),
         Action::DismissKeys => (MembershipAction::DismissKeys, None, None, None),
+        Action::SetUnsyncedSealing { is_held: true } => {
+            (MembershipAction::HoldUnsyncedSealing, None, None, None)
+        }
+        Action::SetUnsyncedSealing { is_held: false } => {
+            (MembershipAction::AllowUnsyncedSealing, None, None, None)
+        }
     };
     MembershipChange { action, user_id, name, role }
 }

@@ -8,6 +8,7 @@ use hoska_wire::{Envelope, EventId, Topic};
 use crate::Engine;
 use crate::events::ingest::Source;
 use crate::events::records::parse_envelope;
+use crate::outbox::permit::Timing;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{ImportCounts, Sequence};
@@ -59,7 +60,9 @@ impl Engine {
         self.transact(|transaction| {
             for topic in transaction.memory.groups_with_work.clone() {
                 if transaction.has_outbox_entries(topic)?
-                    && transaction.find_blocker(topic)?.is_none()
+                    && transaction
+                        .find_outbox_blocker(topic, Timing::Immediate)?
+                        .is_none_or(|blocker| blocker.to_warning().is_none())
                     && !transaction.is_skipped_by_export(topic)?
                 {
                     transaction.run_export_step(topic)?;
@@ -72,7 +75,7 @@ impl Engine {
         })
     }
 
-    /// Seals every queued draft, and starts an export of held events and of the feed after `after`.
+    /// Seals every queued draft that has a permit, and starts an export of held events and of the feed after `after`.
     pub fn start_export(&mut self, after: Sequence) -> Result<ExportCursor, Error> {
         self.check_sequence(after)?;
         self.transact(|transaction| transaction.load_group_work())?;
@@ -208,7 +211,7 @@ impl Transaction<'_> {
     }
 
     fn run_export_step(&mut self, topic: Topic) -> Result<(), Error> {
-        self.run_group_work_step(topic)?;
+        self.run_group_work_step(topic, Timing::Immediate)?;
         if !self.memory.groups_with_work.contains(&topic) && !self.has_outbox_entries(topic)? {
             self.memory.groups_awaited_by_export.remove(&topic);
         }

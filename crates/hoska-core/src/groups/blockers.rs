@@ -9,79 +9,60 @@ use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_base::model::Membership;
+use hoska_base::model::{BlockerKind, SealingBlocker};
 
 /// Anyone can send notices, so only the newest from devices that are not known as live are kept.
 const MAX_UNVERIFIED_BLOCKERS: usize = 4096;
 
-/// Why a device seals nothing in a group. The values are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Blocker {
-    /// The user is dropped, and what it sealed would reach only those who do not know that yet.
-    Dropped = 0,
-    /// The group has an event of a later release, which may exclude someone.
-    Unsupported = 1,
-    /// The group has not admitted this device, or not since a reset has reactivated it. It is not
-    /// stored.
-    Pending = 2,
-    /// A member has announced a removal or leave that this device cannot open. It is not stored.
-    UnopenedExclusion = 3,
-}
+/// The stored values of `send_blockers.kind`.
+pub const DROPPED: u8 = 0;
+const UNSUPPORTED: u8 = 1;
 
-impl Blocker {
-    pub fn describe(self) -> &'static str {
-        match self {
-            Self::Dropped => Membership::Dropped.describe(),
-            Self::Pending => Membership::DevicePending.describe(),
-            Self::Unsupported => "the group needs a later release of Hoska",
-            Self::UnopenedExclusion => {
-                "someone has left or was removed, and this device cannot tell who until an earlier \
-                 or former member connects; if none will, start a successor group"
-            }
-        }
-    }
-}
+/// A blocker, with the member whose event or notice is its source, and that device if it is known.
+pub type SourcedBlocker = (BlockerKind, UserId, Option<DeviceId>);
 
 impl Transaction<'_> {
-    /// Returns why this device may not seal in the group although nobody has removed it.
-    pub fn find_blocker(&mut self, topic: Topic) -> Result<Option<Blocker>, Error> {
+    /// Returns why this device lacks a part of the group although nobody has removed it. Sealing
+    /// needs more; see [`Self::find_sealing_blocker`].
+    pub fn find_blocker(&mut self, topic: Topic) -> Result<Option<BlockerKind>, Error> {
         if !self.is_live_in(topic)?
             && let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author())
             && !self.memory.is_revoked()
             && group.find_dropped_user(own.user).is_some()
         {
-            return Ok(Some(Blocker::Dropped));
+            return Ok(Some(BlockerKind::Dropped));
         }
         match self.list_blockers(topic)?.first() {
-            Some(&(blocker, _)) => Ok(Some(blocker)),
-            None => Ok(self.is_pending_in(topic)?.then_some(Blocker::Pending)),
+            Some(&(blocker, ..)) => Ok(Some(blocker)),
+            None => Ok(self.is_pending_in(topic)?.then_some(BlockerKind::Pending)),
         }
     }
 
-    /// Returns true unless a blocker needs more than another member's connection to end.
-    pub fn can_queue_changes(&mut self, topic: Topic) -> Result<bool, Error> {
-        Ok(matches!(self.find_blocker(topic)?, None | Some(Blocker::UnopenedExclusion)))
+    /// Like [`Self::find_blocker`], with the users and devices that cause it.
+    pub fn describe_blocker(&mut self, topic: Topic) -> Result<Option<SealingBlocker>, Error> {
+        let Some(kind) = self.find_blocker(topic)? else { return Ok(None) };
+        let mut sources = self.list_blockers(topic)?;
+        sources.retain(|(other, ..)| *other == kind);
+        let users = sources.iter().map(|(_, user, _)| *user).collect();
+        let devices = sources.iter().filter_map(|(.., device)| *device).collect();
+        Ok(Some(SealingBlocker::new(kind, users, devices)))
     }
 
-    /// Like [`Self::check_not_blocked`], for a change that can wait in the outbox.
-    pub fn check_can_queue(&mut self, topic: Topic) -> Result<(), Error> {
-        if self.can_queue_changes(topic)? { Ok(()) } else { self.check_not_blocked(topic) }
-    }
-
-    /// Lists the blockers that count, each with the member whose device is its source.
-    pub fn list_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
-        let reported =
-            self.find_reported_membership(topic)?.map(|(_, user)| (Blocker::Dropped, user));
+    /// Lists the blockers that count.
+    pub fn list_blockers(&mut self, topic: Topic) -> Result<Vec<SourcedBlocker>, Error> {
+        let reported = self
+            .find_reported_membership(topic)?
+            .map(|(_, user)| (BlockerKind::Dropped, user, None));
         let mut blockers = Vec::from_iter(reported);
         blockers.extend(self.list_stored_blockers(topic)?);
         let users = self.list_announcing_users(topic)?;
         if !users.is_empty() && self.is_live_in(topic)? {
-            blockers.extend(users.into_iter().map(|user| (Blocker::UnopenedExclusion, user)));
+            blockers.extend(users.into_iter().map(|user| (BlockerKind::UnopenedKey, user, None)));
         }
         Ok(blockers)
     }
 
-    fn list_stored_blockers(&mut self, topic: Topic) -> Result<Vec<(Blocker, UserId)>, Error> {
+    fn list_stored_blockers(&mut self, topic: Topic) -> Result<Vec<SourcedBlocker>, Error> {
         let query = "SELECT device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
         let rows: Vec<([u8; 32], u8, [u8; 32])> =
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
@@ -102,13 +83,10 @@ impl Transaction<'_> {
         }
         users.retain(|&device, &mut user| !self.is_excluded_sibling(Author { user, device }));
         let blockers = rows.into_iter().filter_map(|(device, kind, id)| {
-            let blocker = if kind == Blocker::Dropped as u8 {
-                Blocker::Dropped
-            } else {
-                Blocker::Unsupported
-            };
+            let blocker =
+                if kind == DROPPED { BlockerKind::Dropped } else { BlockerKind::UpgradeRequired };
             let user = users.get(&DeviceId(device)).filter(|_| !group.contains(EventId(id)))?;
-            Some((blocker, *user))
+            Some((blocker, *user, Some(DeviceId(device))))
         });
         Ok(blockers.collect())
     }
@@ -119,12 +97,12 @@ impl Transaction<'_> {
         log.is_some_and(|log| log.user_id() == author.user && !log.is_live(author.device))
     }
 
+    /// Fails for the result of [`Self::find_blocker`]. It is for events that need no permit.
     pub fn check_not_blocked(&mut self, topic: Topic) -> Result<(), Error> {
-        if let Some((membership, _)) = self.find_reported_membership(topic)? {
-            return Err(Error::NotPermitted(membership.describe().into()));
+        match self.describe_blocker(topic)? {
+            Some(blocker) => Err(self.convert_blocker(topic, blocker)?),
+            None => Ok(()),
         }
-        self.find_blocker(topic)?
-            .map_or(Ok(()), |blocker| Err(Error::NotPermitted(blocker.describe().into())))
     }
 
     /// Handles a [`hoska_group::Notice::Dropped`], which can arrive before the events of its group.
@@ -138,7 +116,7 @@ impl Transaction<'_> {
         // In the inboxes of earlier builds, the create event withdraws the sender's notice.
         if cause.0 == topic.0 {
             let delete = "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND kind = ?";
-            let row = (topic.0, sender.derive_id().0, Blocker::Dropped as u8);
+            let row = (topic.0, sender.derive_id().0, DROPPED);
             if self.gate.execute(delete, row)? > 0 {
                 self.changed_groups.insert(topic);
             }
@@ -156,7 +134,7 @@ impl Transaction<'_> {
         let is_live = group.is_some_and(|group| {
             group.get_current_view().iter_roster().any(|entry| entry.keys == sender)
         });
-        self.add_blocker(topic, sender.derive_id(), Blocker::Dropped, cause, is_live)
+        self.add_blocker(topic, sender.derive_id(), DROPPED, cause, is_live)
     }
 
     /// Handles a [`hoska_group::Notice::Withdrawal`], which can arrive before the notice that it names.
@@ -174,7 +152,7 @@ impl Transaction<'_> {
         )?;
         let delete =
             "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND id = ? AND kind = ?";
-        if self.gate.execute(delete, (row.0, row.1, row.2, Blocker::Dropped as u8))? > 0 {
+        if self.gate.execute(delete, (row.0, row.1, row.2, DROPPED))? > 0 {
             self.changed_groups.insert(topic);
         }
         Ok(())
@@ -189,7 +167,7 @@ impl Transaction<'_> {
         let Some(group) = self.find_group(envelope.topic())? else { return Ok(()) };
         let find_keys = |author| Some(group.get_current_view().find_entry(author)?.keys);
         authenticate_unsupported(envelope, control_key, find_keys).map_or(Ok(()), |author| {
-            self.add_blocker(group.id(), author.device, Blocker::Unsupported, envelope.id(), true)
+            self.add_blocker(group.id(), author.device, UNSUPPORTED, envelope.id(), true)
         })
     }
 
@@ -210,11 +188,11 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
         device: DeviceId,
-        blocker: Blocker,
+        kind: u8,
         id: EventId,
         is_live: bool,
     ) -> Result<(), Error> {
-        let row = (topic.0, device.0, blocker as u8, id.0, is_live);
+        let row = (topic.0, device.0, kind, id.0, is_live);
         self.gate.execute("REPLACE INTO send_blockers VALUES (?, ?, ?, ?, ?)", row)?;
         self.gate.execute(
             "DELETE FROM send_blockers

@@ -9,15 +9,19 @@ use hoska_group::{Contact, Group, UserId};
 use hoska_wire::Topic;
 
 use crate::Engine;
-use crate::groups::blockers::Blocker;
 use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
+use crate::membership::gaps::{list_members_with_gaps, summarize_gaps};
+use crate::membership::reverted_removals::may_be_reverted;
 use crate::messages::composition_table::has_composition;
 use crate::outbox::counts::count_outbox;
+use crate::outbox::permit::Timing;
 use crate::transaction::Transaction;
 use hoska_base::Error;
+use hoska_base::model::BlockerKind;
 use hoska_base::model::{
-    DroppedUser, GroupDetails, GroupId, GroupSummary, Identity, Member, Membership,
+    DroppedUser, GroupDetails, GroupId, GroupSummary, Identity, Member, Membership, SealingBlocker,
+    UnsyncedSealing,
 };
 
 impl Engine {
@@ -62,8 +66,15 @@ impl Engine {
 
     /// Returns why the group's queued sends cannot be sealed even with a connection.
     pub fn find_send_warning(&mut self, group_id: GroupId) -> Result<Option<String>, Error> {
-        let blocker = self.transact(|transaction| transaction.find_blocker(group_id))?;
-        Ok(blocker.map(|blocker| blocker.describe().to_owned()))
+        Ok(self.find_sealing_blocker(group_id)?.and_then(|blocker| blocker.to_warning()))
+    }
+
+    /// Returns the group's [`GroupSummary::sealing_blocker`].
+    pub fn find_sealing_blocker(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Option<SealingBlocker>, Error> {
+        self.transact(|transaction| transaction.find_outbox_blocker(group_id, Timing::AfterSync))
     }
 
     /// Returns a group with its live members.
@@ -92,19 +103,20 @@ impl Engine {
                     .collect(),
             });
             let blockers = transaction.list_blockers(group_id)?.into_iter();
-            let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id)| user_id));
+            let blocked_by = BTreeSet::from_iter(blockers.map(|(_, user_id, _)| user_id));
+            let unsynced_sealing = match group.holds_unsynced_drafts() {
+                true => UnsyncedSealing::Hold,
+                false => UnsyncedSealing::Allow,
+            };
             Ok(GroupDetails {
                 summary,
+                unsynced_sealing,
                 predecessor: group.info().predecessor,
                 peer_user_id: find_peer(&group, own_user),
                 missed_count: transaction.count_missed_messages(group_id)?,
                 members: members.collect(),
                 dropped_users: transaction.describe_dropped_users(&group)?,
-                members_with_absence: group
-                    .list_membership_gaps()
-                    .iter()
-                    .map(|it| it.user)
-                    .collect(),
+                members_with_absence: list_members_with_gaps(transaction, &group)?,
                 queued_changes: transaction.describe_queued_changes(group_id)?,
                 queued_rename: transaction.describe_queued_rename(group_id)?,
                 blocked_by: blocked_by.into_iter().collect(),
@@ -151,7 +163,7 @@ impl Transaction<'_> {
         if let Some((membership, _)) = self.find_reported_membership(topic)? {
             return Ok(membership);
         }
-        if self.find_blocker(topic)? == Some(Blocker::Dropped) {
+        if self.find_blocker(topic)? == Some(BlockerKind::Dropped) {
             return Ok(Membership::Dropped);
         }
         if self.is_live_in(topic)? {
@@ -170,12 +182,24 @@ impl Transaction<'_> {
             return Err(Error::from_unknown_id("group", topic));
         }
         let membership = self.get_membership(topic)?;
-        let (is_closed, needs_upgrade) =
-            (self.is_closed(topic)?, self.find_blocker(topic)? == Some(Blocker::Unsupported));
+        let (is_closed, needs_upgrade) = (
+            self.is_closed(topic)?,
+            self.find_blocker(topic)? == Some(BlockerKind::UpgradeRequired),
+        );
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, has_composition(&self.gate, topic)?);
         let restored_count = self.count_restored_requests(topic)?;
         let outbox = count_outbox(&self.gate, topic)?;
+        let (absence_count, has_absence) = match membership {
+            Membership::Member => summarize_gaps(self, topic)?,
+            _ => (0, false),
+        };
+        // The check loads the group, which a list must not do for all.
+        let may_be_blocked = self.has_outbox_entries(topic)? || may_be_reverted(&self.gate, topic)?;
+        let sealing_blocker = match may_be_blocked {
+            true => self.find_outbox_blocker(topic, Timing::AfterSync)?,
+            false => self.describe_blocker(topic)?,
+        };
         let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,
                      dropped_count FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
@@ -191,6 +215,9 @@ impl Transaction<'_> {
                 needs_upgrade,
                 dropped_count: if membership == Membership::Member { dropped_count } else { 0 },
                 restored_count,
+                absence_count,
+                has_absence,
+                sealing_blocker,
                 unread_count,
                 urgent_count,
                 has_composition,

@@ -11,7 +11,6 @@ use hoska_wire::{EventId, Topic};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::Membership;
-use hoska_sync::store::LookupOutcome;
 
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
@@ -172,7 +171,7 @@ impl Transaction<'_> {
                 // This device may know only an old view, whose devices have been replaced since.
                 if let Some(log) = group.get_user_log(author.user).filter(|_| is_pending) {
                     let inbox = RevocationInbox::new(&log);
-                    self.track_grant(topic, &inbox, Some(LookupOutcome::Partial))?;
+                    self.request_lookup(topic, &inbox)?;
                 }
             }
             let known = self.find_revoking_log(author.user)?;

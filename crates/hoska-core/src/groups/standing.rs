@@ -9,6 +9,8 @@ use hoska_group::{Contact, Group, LogError, UserLog};
 use hoska_wire::{EventId, Topic};
 
 use crate::groups::state::EpochRange;
+use crate::membership::gaps::record_possible_gaps;
+use crate::membership::reverted_removals::record_creator_removals;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 use hoska_base::model::Membership;
@@ -137,6 +139,11 @@ impl Transaction<'_> {
         // After a reported removal, a readmission may leave the standing as it was.
         self.show_readmitted_group(group)?;
         self.store_properties(group)?;
+        record_creator_removals(&self.gate, group)?;
+        record_possible_gaps(&self.gate, group)?;
+        if group.list_undecided_users().is_empty() {
+            self.memory.ratification_waits.end_wait(topic);
+        }
         self.reevaluate_restored_messages(group)?;
         self.review_failed_drafts(group)?;
         self.resume_key_requests(group)?;
@@ -164,7 +171,9 @@ impl Transaction<'_> {
             self.fail_drafts(topic, cause)?;
         }
         // The change may have ended a block.
-        if self.has_outbox_entries(topic)? || (is_live && self.has_queued_removals(topic)?) {
+        if self.has_outbox_entries(topic)?
+            || (is_live && (self.has_queued_removals(topic)? || self.has_queued_keyrings(topic)?))
+        {
             self.memory.groups_with_work.insert(topic);
         }
         Ok(())
@@ -182,14 +191,11 @@ impl Transaction<'_> {
 
     /// After a grant of an outdated contact, members that lack the revocation seal for its device.
     /// A device that has it therefore rotates without waiting for a message of its own, and so does one
-    /// that has an exclusion which a concurrent joiner cannot open. A due restoration waits likewise.
+    /// that has an exclusion which a concurrent joiner cannot open.
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
-        } else if self.lacks_member_revocation(group)?
-            || group.has_unopened_exclusion()
-            || group.has_due_membership_gaps(self.get_user_id()?)
-        {
+        } else if self.lacks_member_revocation(group)? || group.has_unopened_exclusion() {
             // The shortest delay is kept, so a rank that each change drew again would approach 0.
             let own = self.get_signer()?.as_local().to_author();
             let rank = group.get_current_view().find_index(own).unwrap_or(0) as u32;

@@ -7,9 +7,9 @@ use hoska_wire::{Epoch, Topic};
 
 use crate::events::damage::parse_intact;
 use crate::events::records::Annotation;
-use crate::groups::blockers::Blocker;
 use crate::transaction::Transaction;
 use hoska_base::Error;
+use hoska_base::model::BlockerKind;
 use hoska_base::model::Membership;
 use hoska_store::decode;
 
@@ -98,7 +98,7 @@ impl Transaction<'_> {
         let update = "UPDATE groups SET is_pending = ?2, is_dropped = ?3
                       WHERE topic = ?1 AND (is_pending, is_dropped) != (?2, ?3)";
         // A report of a removal may be false, so it ends no subscription of a member or dropped user.
-        let is_dropped = self.find_blocker(topic)? == Some(Blocker::Dropped);
+        let is_dropped = self.find_blocker(topic)? == Some(BlockerKind::Dropped);
         let row = (topic.0, membership == Membership::DevicePending, is_dropped);
         if self.gate.execute(update, row)? > 0 {
             self.memory.changes.has_new_interests = true;

@@ -7,6 +7,7 @@ use hoska_group::{
 use hoska_wire::Topic;
 
 use crate::Engine;
+use crate::outbox::permit::{Subject, Timing};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::DeviceId;
@@ -40,7 +41,10 @@ impl Engine {
                 if transaction.delegate_log_delivery(topic)? {
                     continue;
                 }
-                if transaction.is_ready_to_seal(topic)? {
+                if transaction
+                    .find_sealing_blocker(topic, Subject::Change, Timing::AfterSync)?
+                    .is_ok()
+                {
                     transaction.rotate_if_logs_are_missing(topic)?;
                 } else {
                     transaction.require_rotation(topic)?;

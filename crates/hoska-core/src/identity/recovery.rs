@@ -15,7 +15,6 @@ use crate::transaction::Transaction;
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
 use hoska_sync::Precondition;
-use hoska_sync::store::LookupOutcome;
 
 impl Engine {
     /// Returns the lookup of the resets that a recovery with `recovery_key` must follow.
@@ -91,7 +90,7 @@ impl Transaction<'_> {
                     // Its grant has left no entry in the sibling inbox, and has had no second lookup.
                     self.withhold_sibling_entry(topic, &group.build_contact("", &member.log).log)?;
                     let inbox = RevocationInbox::new(&member.log);
-                    self.track_grant(topic, &inbox, Some(LookupOutcome::Partial))?;
+                    self.request_lookup(topic, &inbox)?;
                 }
             }
         }

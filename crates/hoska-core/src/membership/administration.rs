@@ -4,11 +4,12 @@ use hoska_group::Contact;
 
 use super::queued_changes::QueuedChange;
 use crate::membership::admission::Admission;
-use crate::membership::changes::Timing;
+use crate::membership::reverted_removals::list_reverted_removals;
+use crate::outbox::permit::{SealPermit, Subject, Timing};
 use crate::transaction::Transaction;
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
-use hoska_base::model::{GroupId, LeaveOptions, Role, UserId};
+use hoska_base::model::{GroupId, LeaveOptions, Role, UnsyncedSealing, UserId};
 use hoska_input::text::is_blank;
 use hoska_store::reserve::Priority;
 use hoska_sync::Precondition;
@@ -20,7 +21,8 @@ impl Engine {
     pub fn rename_group(&mut self, group_id: GroupId, name: &str) -> Result<(), Error> {
         self.transact(|transaction| {
             transaction.cancel_queued_rename(group_id)?;
-            transaction.rename_group(group_id, name)
+            let permit = transaction.require_permit(group_id, Subject::Change)?;
+            transaction.rename_group(&permit, name)
         })
     }
 
@@ -35,18 +37,34 @@ impl Engine {
             if transaction.cancel_queued_rename(group_id)? && is_current {
                 return Ok(());
             }
-            if !transaction.uses_relays()?
-                || !transaction.is_live_in(group_id)?
-                || transaction.is_ready_to_seal(group_id)?
-            {
-                return transaction.rename_group(group_id, name);
+            let can_wait = transaction.uses_relays()? && transaction.is_live_in(group_id)?;
+            let timing = if can_wait { Timing::AfterSync } else { Timing::Immediate };
+            match transaction.find_sealing_blocker(group_id, Subject::Change, timing)? {
+                Ok(permit) => return transaction.rename_group(&permit, name),
+                Err(blocker) => transaction.check_can_queue(group_id, blocker)?,
             }
-            transaction.check_can_queue(group_id)?;
             // The event is discarded. It shows that the rename is permitted now.
             let (signer, group) =
                 (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
             group.rename(signer.as_local(), name, &mut transaction.memory.environment.rng)?;
             transaction.queue_change(group_id, &QueuedChange::Rename { name: name.to_owned() })
+        })
+    }
+
+    /// Sets what the group's devices do with a draft when relays cannot confirm the members. It needs
+    /// an admin, and no connection: otherwise a group that holds its drafts could never send without relays.
+    pub fn set_unsynced_sealing(
+        &mut self,
+        group_id: GroupId,
+        setting: UnsyncedSealing,
+    ) -> Result<(), Error> {
+        self.transact(|transaction| {
+            transaction.get_joined_group(group_id)?;
+            transaction.check_not_blocked(group_id)?;
+            transaction.rotate_before_membership_event(group_id)?;
+            transaction.author_events(group_id, |group, local, rng| {
+                group.set_unsynced_sealing(local, setting == UnsyncedSealing::Hold, rng)
+            })
         })
     }
 
@@ -119,7 +137,8 @@ impl Engine {
     /// Grants dropped users their former roles, and the messages that they have missed. That is queued
     /// until the group is synced and lookups of the users have ended, or until an export.
     ///
-    /// It also accepts a member who was added without the messages since a void removal or leave.
+    /// It also accepts a member who has missed messages while it was dropped, and a creator who is back
+    /// after its removal. That creator is granted at once, and then reads the queued drafts.
     pub fn readmit_users(&mut self, group_id: GroupId, user_ids: &[UserId]) -> Result<(), Error> {
         self.readmit_checked_users(group_id, user_ids, &LookupOutcomes::new())
     }
@@ -167,7 +186,17 @@ impl Transaction<'_> {
     ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
         let group = self.get_joined_group(topic)?;
         let membership_gaps = group.list_membership_gaps();
+        let is_reverted = !list_reverted_removals(&self.gate, &group)?.is_empty();
         let find_user = |&user_id| {
+            if is_reverted
+                && user_id == group.get_creator()
+                && let Some(member) = group.get_current_view().find_member(user_id)
+            {
+                return Ok((
+                    group.build_contact(&member.name, &member.log),
+                    hoska_group::Role::Member,
+                ));
+            }
             if let Some(member) = group.get_current_view().find_member(user_id)
                 && membership_gaps.iter().any(|membership_gap| membership_gap.user == user_id)
             {
@@ -180,29 +209,8 @@ impl Transaction<'_> {
         user_ids.iter().map(find_user).collect()
     }
 
-    /// Gives members the messages that their additions would have restored after the decisions since.
-    pub(crate) fn restore_due_membership_gaps(&mut self, topic: GroupId) -> Result<(), Error> {
-        if !self.is_live_in(topic)?
-            || !self.get_joined_group(topic)?.has_due_membership_gaps(self.get_user_id()?)
-        {
-            return Ok(());
-        }
-        if !self.is_ready_to_seal(topic)? {
-            return self.require_rotation(topic);
-        }
-        let result = self.rotate_before_membership_event(topic).and_then(|()| {
-            self.author_events(topic, |group, local, rng| {
-                group.restore_due_membership_gaps(local, rng)
-            })
-        });
-        match result {
-            Err(error) if error.is_refused_by_rules() => Ok(()),
-            result => result,
-        }
-    }
-
-    pub(crate) fn rename_group(&mut self, topic: GroupId, name: &str) -> Result<(), Error> {
-        self.check_not_blocked(topic)?;
+    pub(crate) fn rename_group(&mut self, permit: &SealPermit, name: &str) -> Result<(), Error> {
+        let topic = permit.get_topic();
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.rename(local, name, rng))
     }
@@ -232,9 +240,17 @@ impl Transaction<'_> {
         for (contact, _) in self.list_queued_grants(topic)? {
             if contact.log.user_id() == user_id
                 && self.get_joined_group(topic)?.lacks_log_entries(&contact.log)
-                && self.find_blocker(topic)?.is_none()
             {
-                self.grant(topic, &Admission::from_contacts(vec![contact]), Role::Member.into())?;
+                // As a mere change, it readmits no creator.
+                if let Ok(permit) =
+                    self.find_sealing_blocker(topic, Subject::Change, Timing::Immediate)?
+                {
+                    self.grant(
+                        &permit,
+                        &Admission::from_contacts(vec![contact]),
+                        Role::Member.into(),
+                    )?;
+                }
             }
         }
         let group = self.get_joined_group(topic)?;
@@ -260,7 +276,7 @@ impl Transaction<'_> {
             drop(group);
             // A member's revocations reach the group itself, so no lookup precedes its promotion.
             let mut admission = Admission::from_contacts(vec![contact]);
-            admission.lookups.insert(user_id, LookupOutcome::Partial);
+            admission.lookups.insert(user_id, LookupOutcome::Waived);
             return self.admit_members(topic, &admission, role.into(), timing);
         }
         drop(group);

@@ -58,6 +58,10 @@ impl Admission {
         self.contacts.iter().map(|(contact, _)| contact)
     }
 
+    pub(crate) fn list_users(&self) -> Vec<UserId> {
+        self.iter_logs().map(UserLog::user_id).collect()
+    }
+
     pub(crate) fn iter_logs(&self) -> impl Iterator<Item = &UserLog> {
         self.contacts.iter().map(|(contact, _)| &contact.log)
     }

@@ -7,19 +7,13 @@ use hoska_group::{
 
 use super::queued_changes::QueuedChange;
 use crate::membership::admission::Admission;
+use crate::membership::reverted_removals::list_reverted_removals;
+use crate::outbox::permit::{SealPermit, Subject, Timing, allows_queuing};
 use crate::transaction::{ConditionKind, Transaction};
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
+use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_base::model::{GroupId, NewGroup, Role, UserId};
-
-/// When a grant is sealed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Timing {
-    /// On what the store has now.
-    Immediate,
-    /// Once relays have shown the group's events and the users' revocations, if the device uses any.
-    AfterSync,
-}
 
 impl Engine {
     /// Creates a group with this user as its admin, and invites the contacts' devices.
@@ -163,6 +157,7 @@ impl Transaction<'_> {
                 || queued_admins.iter().any(|(queued, _)| queued.log == contact.log)
         };
         if role == hoska_group::Role::Member
+            && !admission.is_readmission
             && !contacts.is_empty()
             && contacts.iter().all(is_redundant)
         {
@@ -175,17 +170,21 @@ impl Transaction<'_> {
         for user in users() {
             self.cancel_queued_grants(topic, user, true)?;
         }
-        let is_checked = users().all(|user| admission.lookups.contains_key(&user));
-        let needs_relays = timing == Timing::AfterSync
-            && (has_joiner || role == hoska_group::Role::Admin)
-            && !(is_checked && self.is_ready_to_seal(topic)?)
-            && self.uses_relays()?;
+        let needs_relays =
+            (has_joiner || role == hoska_group::Role::Admin || admission.is_readmission)
+                && self.uses_relays()?;
+        let timing = if needs_relays { timing } else { Timing::Immediate };
         // A readmission need not wait for drafts, because it restores their interval anyway.
-        let needs_drafts = has_joiner && !admission.is_readmission;
-        if !(needs_relays || (needs_drafts && self.has_unsealed_work(topic)?)) {
-            return self.grant(topic, admission, role);
+        let follows_drafts =
+            has_joiner && !admission.is_readmission && self.has_unsealed_work(topic)?;
+        match self.find_sealing_blocker(topic, Subject::Grant(admission), timing)? {
+            Ok(permit) if !follows_drafts => return self.grant(&permit, admission, role),
+            Ok(_) => {}
+            Err(blocker) if timing == Timing::AfterSync || follows_drafts || blocker.is_held => {
+                self.check_can_queue(topic, blocker)?;
+            }
+            Err(blocker) => return Err(self.convert_blocker(topic, blocker)?),
         }
-        self.check_can_queue(topic)?;
         // The events are discarded. They show that the grant is permitted now.
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
@@ -228,12 +227,11 @@ impl Transaction<'_> {
 
     pub(crate) fn grant(
         &mut self,
-        topic: GroupId,
+        permit: &SealPermit,
         admission: &Admission,
         role: hoska_group::Role,
     ) -> Result<(), Error> {
-        self.check_not_blocked(topic)?;
-        let contacts = self.update_contacts(admission)?;
+        let (topic, contacts) = (permit.get_topic(), self.update_contacts(admission)?);
         // The rotation may already carry these logs.
         let is_device_update = {
             let group = self.get_joined_group(topic)?;
@@ -241,6 +239,12 @@ impl Transaction<'_> {
                 && !contacts.is_empty()
                 && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
         };
+        // A grant of the creator follows its removals, which change no state once it is back.
+        let group = self.get_joined_group(topic)?;
+        let mut removal_ids = list_reverted_removals(&self.gate, &group)?;
+        removal_ids.retain(|&id| !group.is_in_frontier(id));
+        drop(group);
+        removal_ids.into_iter().try_for_each(|id| self.rotate_key(topic, Some(id)))?;
         self.rotate_before_membership_event(topic)?;
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
@@ -309,7 +313,10 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
-        if self.can_queue_changes(topic)? {
+        // Drafts behind any other blocker may never be sealed.
+        let verdict = self.find_sealing_blocker(topic, Subject::Change, Timing::AfterSync)?;
+        let can_queue = verdict.err().is_none_or(|blocker| allows_queuing(&blocker));
+        if can_queue {
             self.check_no_restored_drafts(topic)?;
         }
         self.cancel_queued_leaves(topic)?;
@@ -318,8 +325,8 @@ impl Transaction<'_> {
             && self.is_live_in(topic)?
             && (self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
                 || self.needs_own_key_to_leave(topic)?)
-            && !self.is_ready_to_seal(topic)?;
-        if !(self.has_unsealed_work(topic)? || needs_sync) || !self.can_queue_changes(topic)? {
+            && self.find_leave_blocker(topic, Timing::AfterSync)?.is_some();
+        if !(self.has_unsealed_work(topic)? || needs_sync) || !can_queue {
             return self.leave(topic, recovery_key);
         }
         if recovery_key.is_some() {
@@ -331,6 +338,19 @@ impl Transaction<'_> {
         }
         self.check_queued_successor(topic)?;
         self.queue_change(topic, &QueuedChange::Leave)
+    }
+
+    /// A leave needs no permit, because it gives nobody anything to read. A queued one waits only for a
+    /// view that shows whether an admin remains.
+    pub(crate) fn find_leave_blocker(
+        &mut self,
+        topic: GroupId,
+        timing: Timing,
+    ) -> Result<Option<SealingBlocker>, Error> {
+        let is_current = timing == Timing::Immediate
+            || (self.has_current_round(topic)? && !self.has_queued_removals(topic)?);
+        let unsynced = || SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new());
+        Ok(self.describe_blocker(topic)?.or_else(|| (!is_current).then(unsynced)))
     }
 
     /// Fails if the group would have members but no admin after the queued grants and this user's leave.

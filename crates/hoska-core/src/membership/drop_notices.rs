@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_group::{DroppedUser, Group, LinkedDevice, Notice, Request, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
-use crate::groups::blockers::Blocker;
+use crate::groups::blockers::DROPPED;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -176,7 +176,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         let query = "SELECT id FROM send_blockers WHERE topic = ? AND kind = ?";
-        let parameters = (topic.0, Blocker::Dropped as u8);
+        let parameters = (topic.0, DROPPED);
         let cause = self.gate.query_optional(query, parameters, |row| row.get(0).map(EventId))?;
         let Some(cause) = cause else { return Ok(()) };
         // Anyone can name a cause, so each user gets only the first.

@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::Engine;
 use crate::membership::admission::Admission;
 use crate::outbox::operation_states::IS_QUEUED;
+use crate::outbox::permit::{SealPermit, Subject, Timing};
 use crate::outbox::restored_drafts::WAS_CANCELLED;
 use crate::transaction::Transaction;
+use hoska_base::model::SealingBlocker;
 use hoska_base::{Error, model};
 use hoska_store::decode;
 
@@ -79,6 +81,13 @@ struct QueueEntry {
     call_time: i64,
 }
 
+/// A [`QueuedChange`] that nothing blocks.
+enum ReadyChange {
+    Grant(SealPermit, Admission, Role),
+    Rename(SealPermit, String),
+    Leave,
+}
+
 /// One user of a [`QueueEntry`].
 struct QueuedGrant<'a> {
     user: UserId,
@@ -109,9 +118,9 @@ impl Engine {
 impl Transaction<'_> {
     /// Seals the group's outbox if the group is synced, and returns whether anything remains.
     pub(crate) fn has_unsealed_work(&mut self, topic: Topic) -> Result<bool, Error> {
-        while self.is_ready_to_seal(topic)? && self.has_outbox_entries(topic)? {
-            self.seal_outbox(topic)?;
-        }
+        while self.has_outbox_entries(topic)?
+            && self.seal_outbox(topic, Timing::AfterSync)?.is_none()
+        {}
         self.has_outbox_entries(topic)
     }
 
@@ -400,50 +409,80 @@ impl Transaction<'_> {
         Ok(self.gate.query_optional(query, [topic.0], |row| row.get(0))?)
     }
 
-    pub(crate) fn seal_first_change(&mut self, topic: Topic) -> Result<(), Error> {
+    /// Returns what blocks the group's first queued change.
+    pub(crate) fn find_first_change_blocker(
+        &mut self,
+        topic: Topic,
+        timing: Timing,
+    ) -> Result<Option<SealingBlocker>, Error> {
+        let Some(mut entry) = self.find_first_change(topic)? else { return Ok(None) };
+        Ok(self.prepare_queued_change(topic, &mut entry.change, timing)?.err())
+    }
+
+    /// Seals or fails the group's first queued change, or returns what blocks it.
+    pub(crate) fn seal_first_change(
+        &mut self,
+        topic: Topic,
+        timing: Timing,
+    ) -> Result<Option<SealingBlocker>, Error> {
         // The next change may follow further drafts.
         if self.fail_excluded_grants(topic)? {
-            return Ok(());
+            return Ok(None);
         }
-        let mut entries = self.list_queued_changes(topic)?.into_iter();
-        let Some(entry) = entries.find(|entry| entry.error.is_none()) else { return Ok(()) };
+        let Some(entry) = self.find_first_change(topic)? else { return Ok(None) };
         let QueueEntry { position, mut change, heads, .. } = entry;
         let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        let is_readmission = matches!(change, QueuedChange::Readmission { .. });
-        let result = match change.edit_grant() {
-            Some((contacts, role)) => {
-                drop(group);
-                let mut admission = Admission::from_contacts(contacts.clone());
-                admission.is_readmission = is_readmission;
-                for user in contacts.iter().map(|contact| contact.log.user_id()) {
-                    admission
-                        .lookups
-                        .extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
-                }
-                self.grant(topic, &admission, role)
+        let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
+        let new_name = group.has_rename_outside(None, &heads).then(|| group.get_name().to_owned());
+        drop(group);
+        let result = match self.prepare_queued_change(topic, &mut change, timing)? {
+            Err(blocker) => return Ok(Some(blocker)),
+            Ok(ReadyChange::Grant(permit, admission, role)) => {
+                self.grant(&permit, &admission, role)
             }
-            None => {
-                let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
-                let new_name =
-                    group.has_rename_outside(None, &heads).then(|| group.get_name().to_owned());
-                drop(group);
-                match change {
-                    QueuedChange::Rename { name } if new_name.is_some_and(|it| it != name) => {
-                        return self.fail_change(position, RENAMED_MEANWHILE);
-                    }
-                    QueuedChange::Rename { name } => self.rename_group(topic, &name),
-                    // The user has left since the call, and has been granted again.
-                    _ if was_excluded => Ok(()),
-                    _ => self.leave(topic, None),
-                }
+            Ok(ReadyChange::Rename(_, name)) if new_name.is_some_and(|it| it != name) => {
+                return self.fail_change(position, RENAMED_MEANWHILE).map(|()| None);
             }
+            Ok(ReadyChange::Rename(permit, name)) => self.rename_group(&permit, &name),
+            // The user has left since the call, and has been granted again.
+            Ok(ReadyChange::Leave) if was_excluded => Ok(()),
+            Ok(ReadyChange::Leave) => self.leave(topic, None),
         };
         match result {
             Err(error) if error.is_refused_by_rules() => {
-                self.fail_change(position, &error.to_string())
+                self.fail_change(position, &error.to_string())?
             }
-            result => result.and_then(|()| self.delete_queued_change(position)),
+            result => result.and_then(|()| self.delete_queued_change(position))?,
         }
+        Ok(None)
+    }
+
+    fn find_first_change(&self, topic: Topic) -> Result<Option<QueueEntry>, Error> {
+        Ok(self.list_queued_changes(topic)?.into_iter().find(|entry| entry.error.is_none()))
+    }
+
+    fn prepare_queued_change(
+        &mut self,
+        topic: Topic,
+        change: &mut QueuedChange,
+        timing: Timing,
+    ) -> Result<Result<ReadyChange, SealingBlocker>, Error> {
+        let is_readmission = matches!(change, QueuedChange::Readmission { .. });
+        if let QueuedChange::Rename { name } = change {
+            let verdict = self.find_sealing_blocker(topic, Subject::Change, timing)?;
+            return Ok(verdict.map(|permit| ReadyChange::Rename(permit, name.clone())));
+        }
+        let Some((contacts, role)) = change.edit_grant() else {
+            return Ok(self.find_leave_blocker(topic, timing)?.map_or(Ok(ReadyChange::Leave), Err));
+        };
+        let mut admission = Admission::from_contacts(contacts.clone());
+        admission.is_readmission = is_readmission;
+        let outdated_users = self.list_outdated_lookups(topic)?;
+        for user in admission.list_users().into_iter().filter(|it| !outdated_users.contains(it)) {
+            admission.lookups.extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
+        }
+        let verdict = self.find_sealing_blocker(topic, Subject::Grant(&admission), timing)?;
+        Ok(verdict.map(|permit| ReadyChange::Grant(permit, admission, role)))
     }
 
     /// Returns the group's queued or failed rename, with its position. There is at most one.

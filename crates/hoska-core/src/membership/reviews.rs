@@ -4,15 +4,15 @@
 use std::time::Duration;
 
 use hoska_group::{
-    Author, ControlEvent, DroppedUser, Group, RevocationInbox, SyncProgress, UserId,
+    Author, ControlEvent, Decision, DroppedUser, Group, RevocationInbox, SyncProgress, UserId,
 };
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
 use super::decisions::has_pending_decision;
-use crate::groups::blockers::Blocker;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
+use hoska_base::model::BlockerKind;
 
 /// The device that has made an exclusion gets this long to decide before another one does.
 const REVIEW_DELAY: Duration = Duration::from_secs(3);
@@ -83,7 +83,7 @@ impl Transaction<'_> {
             self.release_imports(topic)?;
         }
         // What has dropped this device can also hide messages, which a cutoff would mark.
-        if self.find_blocker(topic)? == Some(Blocker::Dropped) {
+        if self.find_blocker(topic)? == Some(BlockerKind::Dropped) {
             self.limit_work_delay(SECRET_WAIT_INTERVAL);
             return Ok(());
         }
@@ -219,8 +219,8 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, (topic.0, only_imported), |row| row.get(0).map(EventId))?)
     }
 
-    /// Returns true if a ratification waits for lookups. It gives the users whom it restores their
-    /// missed keys, and the group can lack their revocations.
+    /// Returns true if a ratification waits for lookups. It gives the users whom it readmits a key, and
+    /// the group can lack their revocations.
     fn look_up_dropped_users(&mut self, topic: Topic) -> Result<bool, Error> {
         let (group, mut is_waiting) = (self.get_joined_group(topic)?, false);
         if group.list_decisions(self.get_user_id()?, SyncProgress::Control, &[]).is_empty() {
@@ -233,6 +233,18 @@ impl Transaction<'_> {
             }
         }
         Ok(is_waiting)
+    }
+
+    /// Returns true if this device's review is due, and ratifies unless it has to wait for a key.
+    pub(crate) fn is_about_to_ratify(&mut self, group: &Group) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM reviews WHERE topic = ?1 AND is_due
+                     AND NOT EXISTS (SELECT 1 FROM deferred_ratifications WHERE topic = ?1)";
+        if !self.gate.has_row(query, [group.id().0])? {
+            return Ok(false);
+        }
+        let (user, rejected) = (self.get_user_id()?, self.list_rejected_changes(group.id())?);
+        let decisions = group.list_decisions(user, SyncProgress::Control, &rejected);
+        Ok(decisions.iter().any(Decision::is_ratification))
     }
 
     /// Returns true unless `author` is live with every log that this device knows.

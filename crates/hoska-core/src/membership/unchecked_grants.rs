@@ -6,10 +6,41 @@
 use hoska_group::{Author, DeviceId, RevocationInbox, UserId};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
+use super::lookup_states::LookupState;
+use crate::Engine;
 use crate::transaction::Transaction;
 use hoska_base::Error;
+use hoska_base::model::GroupId;
 use hoska_store::decode;
 use hoska_sync::store::{LookupOutcome, LookupOutcomes};
+
+impl Engine {
+    /// Stops waiting for the revocation lookups of users who were added to the group or are queued for
+    /// that. A lost device of theirs may then read new messages, until a lookup finds its revocation.
+    ///
+    /// Anyone with a user's contact can fill that user's inbox, and so delay its lookups.
+    pub fn override_lookups(
+        &mut self,
+        group_id: GroupId,
+        user_ids: &[UserId],
+    ) -> Result<(), Error> {
+        self.transact(|transaction| {
+            transaction.get_joined_group(group_id)?;
+            transaction.repeat_grant_lookups(group_id)?;
+            for &user in user_ids {
+                transaction.finish_grant_lookup(group_id, user)?;
+                let update =
+                    "UPDATE unchecked_grants SET is_blocking = ? WHERE user = ? AND topic = ?";
+                if transaction.gate.execute(update, (LookupState::Waived, user.0, group_id.0))? == 0
+                {
+                    return Err(Error::from_unknown_id("running lookup of user", user));
+                }
+                transaction.finish_grant(group_id, user)?;
+            }
+            transaction.load_blocked_groups()
+        })
+    }
+}
 
 impl Transaction<'_> {
     /// Lists the users that need a lookup.
@@ -37,13 +68,13 @@ impl Transaction<'_> {
                 self.finish_grant(topic, user)?;
                 self.finish_grant_lookup(topic, user)?;
             }
-            let statement = match outcome {
-                LookupOutcome::Complete => "DELETE FROM unchecked_grants WHERE user = ?",
-                LookupOutcome::Partial => {
-                    "UPDATE unchecked_grants SET is_blocking = 0 WHERE user = ? AND is_blocking"
-                }
+            match LookupState::from_outcome(Some(*outcome)) {
+                None => self.gate.execute("DELETE FROM unchecked_grants WHERE user = ?", [user.0])?,
+                Some(state) => self.gate.execute(
+                    "UPDATE unchecked_grants SET is_blocking = ? WHERE user = ? AND is_blocking = ?",
+                    (state, user.0, LookupState::Awaited),
+                )?,
             };
-            self.gate.execute(statement, [user.0])?;
         }
         let query = "SELECT topic FROM groups WHERE is_pending";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
@@ -52,11 +83,14 @@ impl Transaction<'_> {
         self.load_blocked_groups()
     }
 
+    /// Makes the other work of a group wait for its members' lookups too, because it uploads their
+    /// admissions. The lookup for a queued grant delays only that grant and what is queued behind it.
     pub fn load_blocked_groups(&mut self) -> Result<(), Error> {
-        let query = "SELECT topic FROM unchecked_grants WHERE is_blocking";
-        let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
-        self.memory.groups_awaiting_lookups = topics.into_iter().collect();
-        Ok(())
+        let query = "SELECT topic, user FROM unchecked_grants WHERE is_blocking = ?";
+        let rows = self.gate.query_all(query, [LookupState::Awaited], |row| row.try_into())?;
+        self.memory.groups_awaiting_lookups.clear();
+        rows.into_iter()
+            .try_for_each(|(topic, user)| self.block_if_member(Topic(topic), UserId(user)))
     }
 
     /// Records a grant, unless `outcome` shows that a complete lookup has preceded it.
@@ -66,13 +100,39 @@ impl Transaction<'_> {
         inbox: &RevocationInbox,
         outcome: Option<LookupOutcome>,
     ) -> Result<(), Error> {
-        if outcome != Some(LookupOutcome::Complete) {
-            self.gate.execute(
-                "REPLACE INTO unchecked_grants VALUES (?, ?, ?, ?)",
-                (inbox.user_id().0, topic.0, codec::encode(inbox), outcome.is_none()),
-            )?;
-            self.memory.groups_awaiting_lookups.extend(outcome.is_none().then_some(topic));
-            self.memory.changes.has_unchecked_grants = true;
+        let Some(state) = LookupState::from_outcome(outcome) else { return Ok(()) };
+        let row = (inbox.user_id().0, topic.0, codec::encode(inbox), state);
+        self.gate.execute("REPLACE INTO unchecked_grants VALUES (?, ?, ?, ?)", row)?;
+        self.memory.changes.has_unchecked_grants = true;
+        if state == LookupState::Awaited {
+            self.block_if_member(topic, inbox.user_id())?;
+        }
+        Ok(())
+    }
+
+    /// Lists the group's lookups that are not complete, or not recent enough for an unsaved grant.
+    pub(crate) fn list_incomplete_lookups(
+        &self,
+        topic: Topic,
+    ) -> Result<Vec<(UserId, LookupState)>, Error> {
+        let query = "SELECT user, is_blocking FROM unchecked_grants WHERE topic = ?";
+        let mut states =
+            self.gate.query_all(query, [topic.0], |row| Ok((UserId(row.get(0)?), row.get(1)?)))?;
+        let outdated_users = self.list_outdated_lookups(topic)?.into_iter();
+        states.extend(outdated_users.map(|user| (user, LookupState::Awaited)));
+        Ok(states)
+    }
+
+    fn block_if_member(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
+        let is_member = match self.find_group(topic) {
+            // The store must open, so that it can fetch that event again.
+            Err(Error::DamagedEvent(_)) => true,
+            group => {
+                group?.is_some_and(|group| group.get_current_view().find_member(user).is_some())
+            }
+        };
+        if is_member {
+            self.memory.groups_awaiting_lookups.insert(topic);
         }
         Ok(())
     }

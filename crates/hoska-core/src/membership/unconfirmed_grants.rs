@@ -89,21 +89,10 @@ impl Transaction<'_> {
 
     /// Makes the group's outbox wait for lookups of the users of the grant `id`, unless it is
     /// confirmed or this device's own.
-    ///
-    /// It does not ratify such a grant that has arrived after its author's demotion of itself. That would
-    /// share the messages since the demotion, which can precede the grant.
     pub fn check_unconfirmed_grant(&mut self, group: &Group, id: EventId) -> Result<(), Error> {
-        let is_late = group.is_void_by_self_demotion(id);
-        if is_late {
-            self.read_stored_confirmations(group)?;
-        }
         let query = "SELECT 1 FROM unconfirmed_grants WHERE topic = ? AND id = ? AND stage != ?";
         if !self.gate.has_row(query, (group.id().0, id.0, AWAITS_RECEIPTS))? {
             return Ok(());
-        }
-        if is_late {
-            self.gate
-                .execute("INSERT OR IGNORE INTO late_grants VALUES (?, ?)", (group.id().0, id.0))?;
         }
         let users = BTreeSet::from_iter(group.list_invitees(id).iter().map(|it| it.author.user));
         let mut members =

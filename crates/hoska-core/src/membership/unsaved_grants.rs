@@ -6,6 +6,7 @@
 use hoska_group::{RevocationInbox, UserId};
 use hoska_wire::{Topic, codec};
 
+use super::lookup_states::LookupState;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_sync::store::{LookupOutcome, SyncTime};
@@ -20,7 +21,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let row = (topic.0, inbox.user_id().0, codec::encode(inbox));
         self.gate.execute("REPLACE INTO unsaved_grants VALUES (?, ?, ?, 0)", row)?;
-        if outcome.is_some() && !self.has_outdated_lookups(topic, Some(inbox.user_id()))? {
+        if outcome.is_some()
+            && self.list_outdated_lookups(topic)?.iter().all(|&user| user == inbox.user_id())
+        {
             self.record_lookup_time(topic);
         }
         self.track_grant(topic, inbox, outcome)
@@ -34,11 +37,10 @@ impl Transaction<'_> {
     ) -> Result<Option<LookupOutcome>, Error> {
         let query = "SELECT is_blocking FROM unsaved_grants LEFT JOIN unchecked_grants
                      USING (topic, user) WHERE topic = ? AND user = ?";
-        Ok(match self.gate.query_optional(query, (topic.0, user.0), |row| row.get(0))? {
-            Some(None) => Some(LookupOutcome::Complete),
-            Some(Some(false)) => Some(LookupOutcome::Partial),
-            Some(Some(true)) | None => None,
-        })
+        let row = self.gate.query_optional(query, (topic.0, user.0), |row| row.get(0))?;
+        Ok(row.and_then(|state: Option<_>| {
+            state.map_or(Some(LookupOutcome::Complete), LookupState::to_outcome)
+        }))
     }
 
     /// Requests the last lookups for the grants that are saved, with their notices.
@@ -62,25 +64,32 @@ impl Transaction<'_> {
     pub(crate) fn finish_grant_lookup(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         let delete = "DELETE FROM unsaved_grants WHERE topic = ? AND user = ? AND is_saved";
         self.gate.execute(delete, (topic.0, user.0))?;
-        if self.memory.groups_awaiting_lookups.contains(&topic) {
+        let query =
+            "SELECT 1 FROM unchecked_grants WHERE user = ? AND topic = ? AND is_blocking = ?";
+        if self.gate.has_row(query, (user.0, topic.0, LookupState::Awaited))? {
             self.record_lookup_time(topic);
-            if self.has_review(topic)? {
-                self.memory.groups_with_work.insert(topic);
-            }
+        }
+        if self.has_review(topic)?
+            || self.has_outbox_entries(topic)?
+            || self.has_queued_keyrings(topic)?
+        {
+            self.memory.groups_with_work.insert(topic);
         }
         Ok(())
     }
 
     /// Makes the group wait for new lookups if its unsaved grants have no recent ones.
     pub(crate) fn repeat_grant_lookups(&mut self, topic: Topic) -> Result<(), Error> {
-        if !self.memory.groups_awaiting_lookups.contains(&topic)
-            && self.has_outdated_lookups(topic, None)?
-        {
-            let replace = "REPLACE INTO unchecked_grants
-                           SELECT user, topic, inbox, 1 FROM unsaved_grants WHERE topic = ?";
-            self.gate.execute(replace, [topic.0])?;
-            self.memory.groups_awaiting_lookups.insert(topic);
+        let upsert = "INSERT INTO unchecked_grants
+                      SELECT user, topic, inbox, ?3 FROM unsaved_grants WHERE topic = ?1 AND user = ?2
+                      ON CONFLICT DO UPDATE SET is_blocking = ?3 WHERE is_blocking != ?3";
+        let mut row_count = 0;
+        for user in self.list_outdated_lookups(topic)? {
+            row_count += self.gate.execute(upsert, (topic.0, user.0, LookupState::Awaited))?;
+        }
+        if row_count > 0 {
             self.memory.changes.has_unchecked_grants = true;
+            self.load_blocked_groups()?;
         }
         Ok(())
     }
@@ -92,11 +101,16 @@ impl Transaction<'_> {
         topics.into_iter().try_for_each(|topic| self.repeat_grant_lookups(topic))
     }
 
-    fn has_outdated_lookups(&self, topic: Topic, except: Option<UserId>) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM unsaved_grants WHERE topic = ? AND user IS NOT ?";
-        let is_outdated = |time: &SyncTime| *time < self.memory.sync_clock.get_min_sync_time();
-        Ok(self.gate.has_row(query, (topic.0, except.map(|user| user.0)))?
-            && self.memory.lookup_times.get(&topic).is_none_or(is_outdated))
+    /// Lists the users of the group's unsaved grants, unless their lookups are recent or waived.
+    pub(crate) fn list_outdated_lookups(&self, topic: Topic) -> Result<Vec<UserId>, Error> {
+        let is_recent = |time: &SyncTime| *time >= self.memory.sync_clock.get_min_sync_time();
+        if self.memory.lookup_times.get(&topic).is_some_and(is_recent) {
+            return Ok(Vec::new());
+        }
+        let query = "SELECT user FROM unsaved_grants LEFT JOIN unchecked_grants USING (topic, user)
+                     WHERE topic = ? AND is_blocking IS NOT ?";
+        let parameters = (topic.0, LookupState::Waived);
+        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(UserId))?)
     }
 
     fn record_lookup_time(&mut self, topic: Topic) {

@@ -13,6 +13,7 @@ use hoska_wire::{Class, Epoch, EventId, Topic};
 use crate::Engine;
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::records::{Annotation, Position, StoredMessage};
+use crate::outbox::evidence::find_unsynced_mark;
 use crate::paging::check_limit;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -271,6 +272,7 @@ impl Transaction<'_> {
             text,
             parent: envelope.header().dependencies.first().copied(),
             after_removal: self.is_after_removal(id)?,
+            sealed_unsynced: is_own && find_unsynced_mark(&self.gate, id)?.is_some(),
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
             urgent,

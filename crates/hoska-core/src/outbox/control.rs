@@ -1,12 +1,15 @@
 //! Submits the control events and notices that this device authors.
 
+use std::collections::HashMap;
+
 use hoska_group::{
     Author, AuthorError, Authored, ControlEvent, DeviceId, DeviceKeys, Group, LocalDevice, Notice,
-    seal_notice,
+    Secret, seal_notice,
 };
 use hoska_wire::{Envelope, EventId, Topic, codec};
 use rand::rngs::StdRng;
 
+use super::permit::{SealPermit, Subject, Timing};
 use crate::events::ingest::Source;
 use crate::events::records::Annotation;
 use crate::transaction::Transaction;
@@ -44,7 +47,8 @@ impl Transaction<'_> {
         let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
         let has_membership_event = events.iter().any(|event| event.header().key_id().is_some());
         let group = self.find_group(topic)?.filter(|_| has_membership_event);
-        let mut restored = group.map(|group| group.list_membership_gaps()).unwrap_or_default();
+        let mut restored =
+            group.map(|group| group.list_membership_gaps().to_vec()).unwrap_or_default();
         // With all keys known first, a create event applies without waiting for its successor.
         for (key_id, secret) in &secrets {
             self.add_verified_secret(*key_id, secret)?;
@@ -96,38 +100,68 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    pub(crate) fn has_queued_keyrings(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM queued_keyrings WHERE topic = ?", [topic.0])?)
+    }
+
     /// Sends the keyring to the new siblings that are still live. It waits for a sync or an export,
     /// so that revoking a mistaken link before then keeps the history from that device.
     pub(crate) fn send_keyrings(&mut self, topic: Topic) -> Result<(), Error> {
+        if !self.has_queued_keyrings(topic)? {
+            return Ok(());
+        }
+        let user = self.get_user_id()?;
+        if self.is_live_in(topic)?
+            && let Err(blocker) =
+                self.find_sealing_blocker(topic, Subject::Secrets(user), Timing::Immediate)?
+        {
+            return match blocker.to_warning() {
+                Some(_) => self.wait_for_exit(topic, &blocker).map(drop),
+                None => Err(Error::NotSynced(topic)),
+            };
+        }
         let delete = "DELETE FROM queued_keyrings WHERE topic = ? RETURNING device";
         for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
-            let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
+            let group = self.get_joined_group(topic)?;
             self.share_keys(&group, Author { user, device }, &group.list_keys())?;
             self.update_invitee_inboxes(topic)?;
         }
         Ok(())
     }
 
-    /// Sends `recipient` those of the keys `key_ids` that it may have.
+    /// Sends `recipient` those of the keys `key_ids` that it may have. Without a permit it gets only
+    /// control keys, which may end its own blocker, and it requests the secrets again.
     pub fn share_keys(
         &mut self,
         group: &Group,
         recipient: Author,
         key_ids: &[EventId],
     ) -> Result<(), Error> {
-        let mut secrets = std::collections::HashMap::new();
-        for &key_id in key_ids {
-            secrets.insert(key_id, self.find_secret(key_id)?);
+        if key_ids.is_empty() {
+            return Ok(());
         }
+        let subject = Subject::Secrets(recipient.user);
+        let mut secrets = match self.find_sealing_blocker(group.id(), subject, Timing::Immediate)? {
+            Ok(permit) => self.load_shared_secrets(&permit, key_ids)?,
+            Err(_) => HashMap::new(),
+        };
         // A revocation that is known only from another group already ends the right to keys.
         let known_log = self.find_known_log(recipient.user)?;
         if known_log.is_some_and(|log| !group.is_live_with_log(recipient, &log)) {
             return Ok(());
         }
-        let shares =
-            group.share_keys(recipient, key_ids, |key_id| secrets.remove(&key_id).flatten());
+        let shares = group.share_keys(recipient, key_ids, |key_id| secrets.remove(&key_id));
         let Some((recipient_keys, notices)) = shares else { return Ok(()) };
         notices.iter().try_for_each(|notice| self.send_notice(&recipient_keys, notice))
+    }
+
+    fn load_shared_secrets(
+        &mut self,
+        _: &SealPermit,
+        key_ids: &[EventId],
+    ) -> Result<HashMap<EventId, Secret>, Error> {
+        let find_secret = |&id| Some(self.find_secret(id).transpose()?.map(|secret| (id, secret)));
+        key_ids.iter().filter_map(find_secret).collect()
     }
 
     pub fn send_notice(&mut self, recipient: &DeviceKeys, notice: &Notice) -> Result<(), Error> {

@@ -7,6 +7,7 @@ use hoska_wire::{Class, EventId, Topic, codec};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::permit::{Subject, Timing};
 use super::sealing::Sealer;
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::outbox::operation_states::QUEUED;
@@ -162,13 +163,14 @@ impl Transaction<'_> {
         let refusal = refusal.or(follows_leave.then_some(FOLLOWS_LEAVE));
         let is_urgent = sends.iter().any(|(message, _)| message.urgent);
         let is_first = self.prepare_outbox_entry(topic)?;
-        let can_seal = self.is_ready_to_seal(topic)?
+        let verdict = self.find_sealing_blocker(topic, Subject::Message, Timing::AfterSync)?;
+        let can_seal = verdict.is_ok()
             && is_first
             && (is_urgent || refusal.is_some() || !self.sync_if_rotation_is_expected(topic)?);
         let key_count =
             sends.iter().filter(|(message, _)| message.idempotency_key.is_some()).count();
         let candidates = self.list_repetition_candidates(topic, key_count)?;
-        let mut sealer = Sealer::new(topic);
+        let mut sealer = verdict.ok().filter(|_| can_seal).map(Sealer::new);
         // Consecutive IDs keep the index inserts of a batch adjacent, here and on every recipient.
         // The content is hashed too, because recipients hide one of two drafts with the same ID, and
         // two copies of a virtual machine draw the same numbers.
@@ -204,10 +206,10 @@ impl Transaction<'_> {
                 (id.0, topic.0, stored_draft, file_id.map(|id| id.0)),
             )?;
             // Only a key lets a restored device repeat a send that was never queued.
-            match file_id.or(keyed_id) {
-                _ if !can_seal => drop(self.memory.groups_with_work.insert(topic)),
-                Some(id) if self.adopt_sent_draft(topic, position, id, &draft)? => {}
-                id => self.seal_operation(&mut sealer, position, id, draft)?,
+            match (&mut sealer, file_id.or(keyed_id)) {
+                (None, _) => drop(self.memory.groups_with_work.insert(topic)),
+                (Some(_), Some(id)) if self.adopt_sent_draft(topic, position, id, &draft)? => {}
+                (Some(sealer), id) => self.seal_operation(sealer, position, id, draft)?,
             }
         }
         Ok(operation_ids)

@@ -6,13 +6,14 @@ use const_format::formatcp;
 use hoska_group::SyncProgress;
 use hoska_wire::{Topic, codec};
 
+use super::permit::{Subject, Timing};
 use super::sealing::Sealer;
-use crate::groups::blockers::Blocker;
 use crate::membership::queued_changes::QueuedChange;
 use crate::outbox::operation_states::{FAILED, IS_QUEUED};
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_base::model::{Membership, OperationId};
+use hoska_base::model::BlockerKind;
+use hoska_base::model::{Membership, OperationId, SealingBlocker};
 use hoska_store::decode;
 
 /// The drafts that one transaction of pending work seals.
@@ -22,6 +23,8 @@ const MAX_SEALED_BYTES: usize = 4 << 20;
 const MAX_RESERVED_BYTES: usize = 64 << 10;
 /// How often deferred work checks whether the expired events of its group have returned.
 const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a group that holds its outbox asks relays again, which could not confirm it.
+const HELD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Transaction<'_> {
     /// Seals a bounded batch of drafts and makes a due rotation, in one group that is synced.
@@ -34,13 +37,13 @@ impl Transaction<'_> {
                 self.limit_work_delay(REFETCH_POLL_INTERVAL);
                 Ok(())
             }
-            Some(topic) => self.run_group_work_step(topic),
+            Some(topic) => self.run_group_work_step(topic, Timing::AfterSync),
             None => Ok(()),
         }
     }
 
     /// Does one bounded step of the work of a group, synced or not.
-    pub fn run_group_work_step(&mut self, topic: Topic) -> Result<(), Error> {
+    pub fn run_group_work_step(&mut self, topic: Topic, timing: Timing) -> Result<(), Error> {
         if self.memory.is_recovery_inbox(topic) {
             self.memory.groups_with_work.remove(&topic);
             return self.finish_recovery();
@@ -73,7 +76,7 @@ impl Transaction<'_> {
         if self.gate.get_counts().pending > 0 {
             return Ok(());
         }
-        self.restore_due_membership_gaps(topic)?;
+
         self.share_requested_keys(topic)?;
         self.answer_key_requests(topic)?;
         self.invite_unconfirmed_users(topic)?;
@@ -83,17 +86,47 @@ impl Transaction<'_> {
             self.release_invitations(topic)?;
         }
         self.review_restored_drafts(topic)?;
-        match self.find_blocker(topic)? {
-            None => self.seal_outbox(topic)?,
-            Some(Blocker::UnopenedExclusion) if self.needs_announced_keys(topic)? => {
-                self.request_announced_keys(topic)?;
-            }
-            Some(_) => {}
+        if self.find_blocker(topic)? == Some(BlockerKind::UnopenedKey)
+            && self.needs_announced_keys(topic)?
+        {
+            self.request_announced_keys(topic)?;
         }
-        if !self.has_outbox_entries(topic)? || self.find_blocker(topic)?.is_some() {
+        let keeps_work = match self.seal_outbox(topic, timing)? {
+            None => self.has_outbox_entries(topic)?,
+            // An export's caller waits for reachable relays, and then repeats the step.
+            Some(blocker) if timing == Timing::Immediate && blocker.to_warning().is_none() => {
+                return Err(Error::NotSynced(topic));
+            }
+            Some(blocker) => self.wait_for_exit(topic, &blocker)?,
+        };
+        if !keeps_work {
             self.memory.groups_with_work.remove(&topic);
         }
         Ok(())
+    }
+
+    /// Arranges that the outbox is tried again once `blocker` may have ended. Returns true if the group
+    /// stays work until its next sync. The end of a lookup, and any change, makes it work again.
+    pub(crate) fn wait_for_exit(
+        &mut self,
+        topic: Topic,
+        blocker: &SealingBlocker,
+    ) -> Result<bool, Error> {
+        match blocker.kind {
+            BlockerKind::Unsynced if !blocker.is_held && !self.has_current_round(topic)? => {
+                return Ok(true);
+            }
+            BlockerKind::Unsynced => self.limit_work_delay(HELD_POLL_INTERVAL),
+            BlockerKind::UndecidedExclusion => {
+                // After the timeout, this device's own review resumes the work.
+                let delay = self.memory.ratification_waits.start_wait(topic, &blocker.user_ids);
+                if !delay.is_zero() {
+                    self.limit_work_delay(delay);
+                }
+            }
+            _ => {}
+        }
+        Ok(false)
     }
 
     /// Marks the groups that have an outbox, or need a rotation or review, as having work.
@@ -147,20 +180,10 @@ impl Transaction<'_> {
         self.update_invitee_inboxes(topic)
     }
 
-    /// Returns whether a draft, a grant, a link or a rename can be sealed now instead of being queued.
-    pub(crate) fn is_ready_to_seal(&mut self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.has_current_round(topic)?
-            && !self.has_queued_removals(topic)?
-            && self.find_blocker(topic)?.is_none())
-    }
-
     /// Returns whether the group is synced and has applied what its round has supplied. A pending
     /// cascade may be about to apply a removal, and so may the part of it that exceeded the quota of
     /// held events.
     pub(crate) fn has_current_round(&mut self, topic: Topic) -> Result<bool, Error> {
-        if self.memory.is_synced(topic) {
-            self.repeat_grant_lookups(topic)?;
-        }
         Ok(self.memory.is_synced(topic)
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?)
@@ -172,7 +195,7 @@ impl Transaction<'_> {
             || self.memory.is_synced(topic))
             && self.gate.get_counts().pending == 0
             && !self.gate.is_refetching(topic)?
-            && self.find_blocker(topic)? != Some(Blocker::UnopenedExclusion))
+            && self.find_blocker(topic)? != Some(BlockerKind::UnopenedKey))
     }
 
     pub fn record_relay_contact(&mut self) -> Result<(), Error> {
@@ -188,6 +211,9 @@ impl Transaction<'_> {
 
     /// Call it before adding to the group's outbox. Returns whether that is empty.
     pub(crate) fn prepare_outbox_entry(&mut self, topic: Topic) -> Result<bool, Error> {
+        if self.memory.is_synced(topic) {
+            self.repeat_grant_lookups(topic)?;
+        }
         let is_empty = !self.has_outbox_entries(topic)?;
         if is_empty {
             self.memory.restart_redial(topic);
@@ -203,9 +229,33 @@ impl Transaction<'_> {
         Ok(self.gate.has_row(query, [topic.0])?)
     }
 
-    /// Seals a bounded batch of drafts and queued changes, in the order of their calls.
-    pub(crate) fn seal_outbox(&mut self, topic: Topic) -> Result<(), Error> {
-        let mut sealer = Sealer::new(topic);
+    /// Returns what keeps the first entry of the outbox queued. Without one, it returns what would keep
+    /// a draft queued even with a connection.
+    pub(crate) fn find_outbox_blocker(
+        &mut self,
+        topic: Topic,
+        timing: Timing,
+    ) -> Result<Option<SealingBlocker>, Error> {
+        let query =
+            formatcp!("SELECT min(position) FROM operations WHERE topic = ? AND {IS_QUEUED}");
+        let draft_position: Option<i64> =
+            self.gate.query_optional(query, [topic.0], |row| row.get(0))?.flatten();
+        let change_position = self.find_first_change_position(topic)?;
+        if change_position.is_some_and(|it| it < draft_position.unwrap_or(i64::MAX)) {
+            return self.find_first_change_blocker(topic, timing);
+        }
+        let blocker = self.find_sealing_blocker(topic, Subject::Message, timing)?.err();
+        Ok(blocker.filter(|blocker| draft_position.is_some() || !blocker.kind.is_transient()))
+    }
+
+    /// Seals a bounded batch of drafts and queued changes, in the order of their calls. Returns what
+    /// blocks the first of them.
+    pub(crate) fn seal_outbox(
+        &mut self,
+        topic: Topic,
+        timing: Timing,
+    ) -> Result<Option<SealingBlocker>, Error> {
+        let mut sealer = None;
         let change_position = self.find_first_change_position(topic)?;
         let max_bytes = if self.is_space_short { MAX_RESERVED_BYTES } else { MAX_SEALED_BYTES };
         let mut byte_count = 0;
@@ -218,25 +268,35 @@ impl Transaction<'_> {
                 self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
             let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
             if change_position.is_some_and(|position| position < next_position) {
-                self.seal_first_change(topic)?;
-                self.announce_unchecked_grants(topic)?;
-                return self.update_invitee_inboxes(topic);
+                let blocker = self.seal_first_change(topic, timing)?;
+                if blocker.is_none() {
+                    self.announce_unchecked_grants(topic)?;
+                    self.update_invitee_inboxes(topic)?;
+                }
+                return Ok(blocker);
             }
             let Some((position, id, draft)) = next.filter(|_| byte_count < max_bytes) else {
                 break;
+            };
+            let sealer = match &mut sealer {
+                Some(sealer) => sealer,
+                None => match self.find_sealing_blocker(topic, Subject::Message, timing)? {
+                    Ok(permit) => sealer.insert(Sealer::new(permit)),
+                    Err(blocker) => return Ok(Some(blocker)),
+                },
             };
             byte_count += draft.len();
             let (id, draft) = (OperationId(id), decode(&draft)?);
             if self.adopt_sent_draft(topic, position, id, &draft)? {
                 continue;
             }
-            match self.seal_operation(&mut sealer, position, Some(id), draft) {
+            match self.seal_operation(sealer, position, Some(id), draft) {
                 Err(error) if error.is_refused_by_rules() => {
-                    return self.fail_drafts(topic, &error.to_string());
+                    return self.fail_drafts(topic, &error.to_string()).map(|()| None);
                 }
                 result => result?,
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

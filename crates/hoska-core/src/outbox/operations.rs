@@ -5,13 +5,17 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
 
+use super::evidence::find_unsynced_mark;
+use super::permit::Timing;
 use crate::Engine;
 use crate::outbox::drafts::Draft;
 use crate::outbox::operation_states::{IS_UNSAVED, RESTORED, decode_state};
 use crate::paging::check_limit;
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_base::model::{GroupId, Operation, OperationId, OperationState};
+use hoska_base::model::{
+    BlockerKind, GroupId, Operation, OperationId, OperationState, SealingBlocker,
+};
 use hoska_input::NewFile;
 use hoska_store::decode;
 
@@ -99,6 +103,9 @@ impl Transaction<'_> {
                 location: None,
                 attachment: None,
                 sent_at_ms: None,
+                blocker: None,
+                sealed_unsynced: false,
+                last_sync_ms: None,
             };
             let relays = row.get_ref("relays")?.as_blob_or_null()?.map(decode).transpose();
             let draft = row.get_ref("draft")?.as_blob_or_null()?.map(decode::<Draft>).transpose();
@@ -118,6 +125,11 @@ impl Transaction<'_> {
         })?;
         let mut operations: Vec<Operation> = operations.into_iter().collect::<Result<_, _>>()?;
         for operation in &mut operations {
+            if let Some(id) = operation.event_id
+                && let Some(last_sync_ms) = find_unsynced_mark(&self.gate, id)?
+            {
+                (operation.sealed_unsynced, operation.last_sync_ms) = (true, last_sync_ms);
+            }
             if operation.state == OperationState::Sealed && operation.error.is_none() {
                 let refusal = self.find_blocking_refusal(operation.operation_id)?;
                 let has_receipts = operation.relays.len() >= SAVED_RECEIPT_COUNT;
@@ -135,10 +147,16 @@ impl Transaction<'_> {
                 && operation.error.as_deref() != Some(AWAITS_USER)
         };
         let mut queued = operations.iter_mut().filter(is_queued).peekable();
-        if let Some(first) = queued.peek()
-            && let Some(blocker) = self.find_blocker(first.group_id)?
-        {
-            queued.for_each(|operation| operation.error = Some(blocker.describe().to_owned()));
+        if let Some(first) = queued.peek() {
+            // A draft with a permit is sealed by the next step of work.
+            let blocker = self.find_outbox_blocker(first.group_id, Timing::AfterSync)?;
+            let blocker = blocker.unwrap_or_else(|| {
+                SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new())
+            });
+            for operation in queued {
+                operation.error = blocker.to_warning().or(operation.error.take());
+                operation.blocker = Some(blocker.clone());
+            }
         }
         Ok(operations)
     }

@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::drafts::Draft;
+use super::permit::SealPermit;
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::chains::Link;
 use crate::events::ingest::Source;
@@ -27,7 +28,7 @@ const CHUNK_SEED_CONTEXT: &str = "hoska v1 chunk nonce seed";
 
 /// Seals consecutive drafts of one group within one transaction.
 pub struct Sealer {
-    topic: Topic,
+    permit: SealPermit,
     /// The key of the previous draft, so that a batch reads its totals once.
     current: Option<CurrentKey>,
 }
@@ -39,8 +40,8 @@ struct CurrentKey {
 }
 
 impl Sealer {
-    pub fn new(topic: Topic) -> Self {
-        Self { topic, current: None }
+    pub fn new(permit: SealPermit) -> Self {
+        Self { permit, current: None }
     }
 }
 
@@ -54,6 +55,7 @@ impl Transaction<'_> {
         draft: Draft,
     ) -> Result<(), Error> {
         let Draft { parent, class, sent_at_seconds, .. } = draft;
+        let topic = sealer.permit.get_topic();
         let mut current = self.select_key(sealer, parent.map(|(_, key_id)| key_id))?;
         let chunks = self.seal_chunks(&current.key, operation_id, &draft)?;
         let content = draft.to_content(chunks.iter().map(Envelope::id).collect());
@@ -61,8 +63,8 @@ impl Transaction<'_> {
             self.submit_message(&current.key, position, chunk)?;
         }
         let author = self.get_signer()?.as_local().to_author();
-        let previous = self.edit_chain(sealer.topic, author)?.tips.last().copied();
-        let link = self.select_previous_link(sealer.topic, &current.key, previous)?;
+        let previous = self.edit_chain(topic, author)?.tips.last().copied();
+        let link = self.select_previous_link(topic, &current.key, previous)?;
         let message = MessageDraft {
             class,
             parent: parent.map(|(id, _)| id),
@@ -78,6 +80,9 @@ impl Transaction<'_> {
         let envelope = seal_message(signer.as_local(), view, content_key, &message, rng)?;
         self.submit_message(&current.key, position, &envelope)?;
         self.record_sealed_operation(position, envelope.id())?;
+        if sealer.permit.is_unsynced() {
+            self.memory.sync_evidence.mark_unsynced(&self.gate, topic, envelope.id())?;
+        }
         current.message_count += 1;
         current.next_counter = current.next_counter.saturating_add(1);
         sealer.current = Some(current);
@@ -115,7 +120,7 @@ impl Transaction<'_> {
         sealer: &mut Sealer,
         parent_key: Option<EventId>,
     ) -> Result<CurrentKey, Error> {
-        let topic = sealer.topic;
+        let topic = sealer.permit.get_topic();
         let mut previous = sealer.current.take();
         if previous.is_none() {
             self.check_freshness(topic)?;

@@ -1,11 +1,12 @@
 //! Keeps a call that cannot queue its events from sealing them ahead of reachable relays.
 //!
-//! Drafts, grants, links and renames are queued until [`Transaction::is_ready_to_seal`]. A closure,
-//! a leave, a device update and an export also seal without relays, so they are refused while a round
-//! is possible, and `Device` repeats them after it.
+//! Drafts, grants and renames are queued until they have a permit. A closure, a leave, a device update
+//! and an export also seal without relays, so they are refused while a round is possible, and the
+//! running device repeats them after it.
 
 use hoska_wire::Topic;
 
+use super::permit::{Subject, Timing};
 use crate::Engine;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -17,10 +18,11 @@ impl Engine {
     pub fn prepare_change(&mut self, group_id: GroupId) -> Result<bool, Error> {
         self.request_sync_unless(group_id, |transaction| {
             transaction.get_joined_group(group_id)?;
+            let verdict =
+                transaction.find_sealing_blocker(group_id, Subject::Change, Timing::AfterSync)?;
             Ok(transaction.memory.are_relays_unreachable
-                || transaction.find_blocker(group_id)?.is_some()
                 || !transaction.is_live_in(group_id)?
-                || transaction.is_ready_to_seal(group_id)?)
+                || verdict.err().is_none_or(|blocker| blocker.to_warning().is_some()))
         })
     }
 
@@ -67,13 +69,23 @@ impl Transaction<'_> {
     /// Call it before submitting an own event of `topic`. Only the first one of a transaction is
     /// checked, because that can itself request a new sync.
     pub(crate) fn check_freshness(&mut self, topic: Topic) -> Result<(), Error> {
-        if self.memory.has_sync_check
-            && self.checked_groups.insert(topic)
-            && self.awaits_relays(topic)?
-        {
+        if self.awaits_freshness(topic)? {
             return Err(Error::NotSynced(topic));
         }
+        self.checked_groups.insert(topic);
         Ok(())
+    }
+
+    /// Returns true if [`Self::check_freshness`] would fail.
+    pub(crate) fn awaits_freshness(&mut self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.can_wait_for_relays(topic) && self.awaits_relays(topic)?)
+    }
+
+    /// Returns true if the caller repeats this transaction after a wait, and has not given up on relays.
+    pub(crate) fn can_wait_for_relays(&self, topic: Topic) -> bool {
+        self.memory.has_sync_check
+            && !self.checked_groups.contains(&topic)
+            && !self.memory.groups_redialed_for_calls.contains(&topic)
     }
 
     /// Returns true unless a draft could be sealed, or new attempts to reach relays have failed.

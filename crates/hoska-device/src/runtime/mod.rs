@@ -215,6 +215,12 @@ impl Device {
             .await
     }
 
+    /// Like [`Engine::restore_absent_users`], as in [`Self::readmit_users`].
+    pub async fn restore_absent_users(&self, group_id: GroupId) -> Result<Vec<UserId>, Error> {
+        let user_ids = self.call(move |engine| engine.list_absent_users(group_id)).await?;
+        self.readmit_users(group_id, user_ids.clone()).await.map(|()| user_ids)
+    }
+
     /// Like [`Engine::set_role`]. A promotion follows a catch-up, and a demotion precedes one. A
     /// demotion that changes nothing is repeated after the catch-up, and fails without one.
     pub async fn set_role(

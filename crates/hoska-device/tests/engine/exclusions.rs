@@ -33,6 +33,9 @@ impl Branch {
         let group = self.group;
         decider.pull(&mut self.bob);
         decider.finish_sync(group);
+        // Only a message that was exported before the decision needs a restoration.
+        let has_gap = decider.get_texts(group).iter().any(|text| text == "meanwhile");
+        assert_eq!(decider.restore_absent_users(group).unwrap().len(), if has_gap { 2 } else { 0 });
         decider.send_text(group, "after");
         let expected = decider.get_texts(group);
         for peer in [&mut self.bob, &mut self.helper, &mut self.carol, &mut self.author] {

@@ -23,6 +23,7 @@ mod repair;
 mod restores;
 mod rotation;
 mod saving;
+mod sealing_check;
 mod status;
 mod store;
 mod store_faults;

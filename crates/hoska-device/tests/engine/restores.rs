@@ -285,7 +285,9 @@ fn restored_draft_that_has_failed_is_completed_by_its_message() {
     restored.pull(&mut alice);
     assert_eq!(get_state(&mut restored, id), OperationState::Failed);
     restored.pull(&mut bob);
-    assert_eq!(restored.get_operation(id).unwrap(), bob.get_operation(id).unwrap());
+    // Only the device that has sealed a message knows its evidence.
+    let expected = Operation { sealed_unsynced: false, ..bob.get_operation(id).unwrap() };
+    assert_eq!(restored.get_operation(id).unwrap(), expected);
 }
 
 #[test]

@@ -194,6 +194,9 @@ impl Peer {
     pub fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         SyncStore::set_control_synced(&mut **self, topic, is_synced);
         self.set_sync_time(topic, is_synced.then_some(SyncTime::MAX));
+        if is_synced {
+            self.confirm_sync_time(topic, SyncTime::MAX);
+        }
     }
 
     pub fn mark_synced(&mut self, group_id: GroupId) {

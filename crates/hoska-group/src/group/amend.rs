@@ -238,8 +238,8 @@ impl Group {
     }
 
     /// Authors the results of [`Self::list_decisions`], each with the last messages of its user and of
-    /// the dependent users. If that readmits users, it entitles them to the keys that they have missed,
-    /// and rotates. Cutoffs that do not fit stay due.
+    /// the dependent users. If that readmits users, it rotates. It restores no key that they have
+    /// missed, because those can precede their addition. Cutoffs that do not fit stay due.
     pub fn decide(
         &self,
         local: LocalDevice,
@@ -282,7 +282,7 @@ impl Group {
         };
         let mut transaction = Transaction::new(self.clone(), local, &mut *rng);
         append_decisions(&mut transaction)?;
-        if plan.restorations.is_empty() {
+        if plan.roles.is_empty() {
             return Ok(transaction.authored);
         }
         let grants = transaction.group.list_regrants(&plan);
@@ -364,7 +364,7 @@ impl Group {
         key_id: EventId,
     ) -> Vec<Amendment> {
         let key_past = self.dag.merge_changes(self.dag.find_key(key_id).as_slice());
-        let mut items = plan.restorations.clone();
+        let mut items = Vec::new();
         for (Decision { user, ratified, cut_off, has_senior_grant, .. }, last_seen) in decisions {
             if !ratified.is_empty() {
                 let rejected = plan.list_rejected(&self.change_log, user, &key_past);
@@ -385,7 +385,7 @@ impl Group {
         items
     }
 
-    fn amend(
+    pub(super) fn amend(
         &self,
         local: LocalDevice,
         amendment: Amendment,

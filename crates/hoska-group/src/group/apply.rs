@@ -59,6 +59,8 @@ impl Group {
             current_view: OnceLock::new(),
             undecided_exclusions: OnceLock::new(),
             frontier: OnceLock::new(),
+            sealing_state: OnceLock::new(),
+            membership_gaps: OnceLock::new(),
         })
     }
 
@@ -110,8 +112,10 @@ impl Group {
         let changes = self.change_log.record(event, self.dag.merge_changes(&dependencies));
         self.dag.insert(event, dependencies, changes);
         self.frontier.take();
+        self.membership_gaps.take();
         if self.count_changes() != change_count {
             self.current_view.take();
+            self.sealing_state.take();
             self.undecided_exclusions.take();
         }
     }

@@ -7,7 +7,7 @@ use hoska_wire::{Class, Envelope, EventId, Header, Seal, Topic};
 use rand::CryptoRng;
 
 use super::Group;
-use super::membership_gaps::build_restoration;
+
 use super::transaction::{KeyOptions, Transaction, encode_body, seal_control};
 use crate::amendment::Amendment;
 use crate::control::{
@@ -148,10 +148,9 @@ impl Group {
             contacts.iter().all(|contact| contact.log.user_id() != entry.author.user)
         });
         let is_granted = |user| contacts.iter().any(|contact| contact.log.user_id() == user);
-        let mut membership_gaps =
-            if is_readmission { self.list_membership_gaps() } else { Vec::new() };
-        membership_gaps.retain(|membership_gap| is_granted(membership_gap.user));
-        let mut restorations = Vec::from_iter(membership_gaps.into_iter().map(build_restoration));
+        let gaps = if is_readmission { self.list_membership_gaps() } else { &[] };
+        let gaps = gaps.iter().filter(|gap| is_granted(gap.user));
+        let mut restorations = Vec::from_iter(gaps.map(|gap| gap.to_restoration()));
         for dropped in self.list_dropped_users() {
             let user = dropped.contact.log.user_id();
             if is_granted(user) && (is_readmission || self.is_restored_by_grant(&dropped)) {

@@ -45,9 +45,4 @@ impl Group {
             .find_overridden_grant(user, id)?;
         Some((self.build_contact(&name, &self.get_user_log(user)?), role))
     }
-
-    /// Returns true if the change `id` is void by its own user's demotion of itself.
-    pub fn is_void_by_self_demotion(&self, id: EventId) -> bool {
-        Evaluation::new(&self.change_log, &self.collect_changes(), &[]).is_void_by_self_demotion(id)
-    }
 }

@@ -1,44 +1,71 @@
-//! Members who were added again while their removal or leave was void and undecided.
+//! The keys that members have missed while they were dropped.
 
-use rand::CryptoRng;
+use hoska_wire::{Epoch, EventId};
 
-use super::transaction::Transaction;
-use super::{Authored, Group};
+use super::Group;
 use crate::amendment::Amendment;
-use crate::error::AuthorError;
-use crate::identity::{LocalDevice, UserId};
-use crate::membership::{Evaluation, MembershipGap};
+use crate::identity::UserId;
+use crate::membership::{Evaluation, GapStart};
 
-impl Group {
-    /// Lists the members' membership gaps that [`Self::readmit`] would restore, by user ID.
-    pub fn list_membership_gaps(&self) -> Vec<MembershipGap> {
-        let changes = self.collect_changes();
-        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
-        let users = self.get_current_view().members.iter().map(|member| member.user);
-        let returned_users = users.filter(|&user| self.change_log.count_grants(user) > 1);
-        returned_users.filter_map(|user| evaluation.find_membership_gap(user)).collect()
-    }
+/// The keys that a member has missed by a void grant, removal or leave, or before the ratification of
+/// its grant, and that no restoration covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MembershipGap {
+    /// The member.
+    pub user: UserId,
+    /// The keys, each with its epoch. There may be no message under them.
+    pub keys: Vec<(Epoch, EventId)>,
+    /// The changes that have dropped the member.
+    since: Vec<EventId>,
+}
 
-    /// Returns true if a device of `user` should call [`Self::restore_due_membership_gaps`].
-    pub fn has_due_membership_gaps(&self, user: UserId) -> bool {
-        self.is_admin(user)
-            && self.list_membership_gaps().iter().any(|membership_gap| membership_gap.is_due)
-    }
-
-    /// Entitles members to the keys of their due membership gaps, and rotates.
-    pub fn restore_due_membership_gaps(
-        &self,
-        local: LocalDevice,
-        rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Result<Authored, AuthorError> {
-        let membership_gaps =
-            self.list_membership_gaps().into_iter().filter(|membership_gap| membership_gap.is_due);
-        let mut transaction = Transaction::new(self.clone(), local, rng);
-        transaction.append_amendments(&Vec::from_iter(membership_gaps.map(build_restoration)))?;
-        transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
+impl MembershipGap {
+    pub(super) fn to_restoration(&self) -> Amendment {
+        Amendment::Restore { user: self.user, since: self.since.clone() }
     }
 }
 
-pub(super) fn build_restoration(MembershipGap { user, since, .. }: MembershipGap) -> Amendment {
-    Amendment::Restore { user, since }
+impl Group {
+    /// Lists the gaps that [`Self::readmit`] would restore, by user ID.
+    pub fn list_membership_gaps(&self) -> &[MembershipGap] {
+        self.membership_gaps.get_or_init(|| self.compute_membership_gaps())
+    }
+
+    /// Returns false if [`Self::list_membership_gaps`] is empty until the next change. It reads no key.
+    pub fn may_have_membership_gaps(&self) -> bool {
+        let changes = self.collect_changes();
+        !self.list_gap_starts(&mut Evaluation::new(&self.change_log, &changes, &[])).is_empty()
+    }
+
+    fn list_gap_starts(&self, evaluation: &mut Evaluation) -> Vec<GapStart> {
+        let members = self.get_current_view().members.iter();
+        members.filter_map(|member| evaluation.find_gap_start(member.user)).collect()
+    }
+
+    fn compute_membership_gaps(&self) -> Vec<MembershipGap> {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
+        let starts = self.list_gap_starts(&mut evaluation);
+        let mut gaps = Vec::from_iter(starts.iter().map(|start| MembershipGap {
+            user: start.user,
+            keys: Vec::new(),
+            since: evaluation.list_start_ids(start),
+        }));
+        let keys = self.dag.iter_nodes().filter(|node| !starts.is_empty() && node.is_key());
+        // Rotations with no change between them share one evaluation.
+        for keys in Vec::from_iter(keys).chunk_by(|first, second| first.changes == second.changes) {
+            let past = &keys[0].changes;
+            let mut earlier = Evaluation::new(&self.change_log, past, &[]);
+            for (start, gap) in starts.iter().zip(&mut gaps) {
+                if start.may_contain(past)
+                    && !earlier.is_member(start.user)
+                    && !evaluation.is_restored(start.user, past)
+                {
+                    gap.keys.extend(keys.iter().map(|key| (key.epoch, key.id)));
+                }
+            }
+        }
+        gaps.retain(|gap| !gap.keys.is_empty());
+        gaps
+    }
 }

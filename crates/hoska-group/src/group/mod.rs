@@ -15,6 +15,7 @@ mod logs;
 mod membership_gaps;
 mod merging;
 mod proofs;
+mod sealing;
 mod send;
 mod sharing;
 mod transaction;
@@ -30,11 +31,13 @@ pub use announcement::{Announcement, AnnouncementKind};
 pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 pub use inbox::GroupInbox;
+pub use membership_gaps::MembershipGap;
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
 pub use transaction::KeyOptions;
 
 use self::dag::{Dag, NodeIndex};
 use self::frontier::Frontier;
+use self::sealing::SealingState;
 use crate::amendment::ExclusionId;
 use crate::control::GroupInfo;
 use crate::crypto::ControlKey;
@@ -62,6 +65,10 @@ pub struct Group {
     undecided_exclusions: OnceLock<BTreeSet<ExclusionId>>,
     /// Reset by every event.
     frontier: OnceLock<Frontier>,
+    /// Reset by every change.
+    sealing_state: OnceLock<SealingState>,
+    /// Reset by every event.
+    membership_gaps: OnceLock<Vec<MembershipGap>>,
 }
 
 /// The views of recently used sets of changes, the most recent first.

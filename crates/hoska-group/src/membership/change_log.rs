@@ -38,6 +38,8 @@ pub(crate) struct ChangeLog {
     pub(super) renames: Vec<(ChangeIndex, Arc<str>)>,
     pub(super) closures: Vec<ChangeIndex>,
     pub(super) key_dismissals: Vec<(ChangeIndex, Vec<EventId>)>,
+    /// Each with whether it holds unsynced drafts.
+    pub(super) sealing_settings: Vec<(ChangeIndex, bool)>,
     /// Each with the creator's resignations that count in its past.
     pub(super) successions: BTreeMap<ChangeIndex, Vec<ChangeIndex>>,
 }
@@ -131,6 +133,7 @@ impl ChangeLog {
             renames: Vec::new(),
             closures: Vec::new(),
             key_dismissals: Vec::new(),
+            sealing_settings: Vec::new(),
             successions: BTreeMap::new(),
         }
     }

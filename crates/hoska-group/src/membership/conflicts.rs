@@ -3,7 +3,7 @@
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::objection::Origin;
+
 use crate::control::Role;
 use crate::identity::{UserId, UserLog};
 use crate::membership::change_log::{Change, ChangeIndex};
@@ -95,15 +95,6 @@ impl Evaluation<'_> {
         let mut removals = self.iter_ending_removals(user, grant.change);
         (is_repeated || removals.all(|removal| !change_log.precedes(grant.change, removal.change)))
             .then(|| (grant.name.to_string(), grant.role))
-    }
-
-    /// Returns true if the change `id` is void by its own user's demotion of itself.
-    pub(crate) fn is_void_by_self_demotion(&mut self, id: EventId) -> bool {
-        self.change_log.change_indices.get(&id).is_some_and(|&change| {
-            self.list_sustained_objections(change).iter().any(|objection| {
-                objection.origin == Origin::Event { author: objection.user, is_demotion: true }
-            })
-        })
     }
 
     /// One ratification is not enough: an admin could add it to what a stolen device has backdated.

@@ -46,6 +46,11 @@ pub struct Decision {
 }
 
 impl Decision {
+    /// Returns true if it has a ratification, and not only a cutoff.
+    pub fn is_ratification(&self) -> bool {
+        !self.ratified.is_empty()
+    }
+
     /// Leaves the cutoff to a later event.
     pub(crate) fn defer_cutoff(&mut self) {
         self.cut_off.clear();
@@ -57,7 +62,7 @@ impl Decision {
 #[derive(Default)]
 pub(crate) struct RatificationPlan {
     pub(crate) required: Vec<EventId>,
-    pub(crate) restorations: Vec<Amendment>,
+
     /// The grants of those users.
     pub(crate) reactivated_grants: Vec<EventId>,
     /// The role that each of those users has if every accepted change stands.
@@ -167,12 +172,12 @@ impl<'a> Evaluation<'a> {
                         .extend(removals.map(|removal| change_log.changes[removal.change].id));
                 }
             }
-            if let Some(dropped) = self.find_dropped_user(user)
+            if self.find_dropped_user(user).is_some()
                 && let Some(grant) = lenient.list_live_grants(user).first()
             {
                 plan.required.push(change_log.changes[grant.change].id);
                 plan.reactivated_grants.push(change_log.changes[grant.change].id);
-                plan.restorations.push(Amendment::Restore { user, since: dropped.missed_since });
+
                 let admin_grant = lenient.find_admin_grant(user);
                 plan.roles.insert(user, admin_grant.map_or(Role::Member, |_| Role::Admin));
             }
@@ -220,23 +225,29 @@ impl<'a> Evaluation<'a> {
     /// Returns the open exclusions whose objections mark no message yet. A final cutoff decides
     /// nothing about grants: its author may be too junior to ratify them.
     pub(crate) fn collect_undecided(&self) -> BTreeSet<ExclusionId> {
+        let is_ignored = |lenient: &Self, exclusion: &Exclusion| {
+            lenient.iter_cutoffs(exclusion).all(|cutoff| cutoff.is_final)
+        };
+        self.ignore_unratified(is_ignored).leniency.exclusions
+    }
+
+    /// Returns an evaluation in which the exclusions that await a ratification object to nothing, if
+    /// `is_ignored` is true for them.
+    pub(super) fn ignore_unratified(&self, is_ignored: impl Fn(&Self, &Exclusion) -> bool) -> Self {
         let mut lenient = self.to_lenient(Leniency::default());
-        let mut exclusions = BTreeSet::new();
         // Each pass can reactivate an admin, whose own exclusion then awaits a ratification too.
         loop {
-            let previous_count = exclusions.len();
+            let mut exclusions = lenient.leniency.exclusions.clone();
             for &user in self.change_log.users.keys() {
                 let open = lenient.list_open_exclusions(user).into_iter();
                 let undecided = open.filter(|exclusion| {
-                    lenient.awaits_ratification(exclusion)
-                        && lenient.iter_cutoffs(exclusion).all(|cutoff| cutoff.is_final)
+                    lenient.awaits_ratification(exclusion) && is_ignored(&lenient, exclusion)
                 });
                 exclusions.extend(undecided.map(|exclusion| exclusion.id));
             }
-            if exclusions.len() == previous_count {
-                return exclusions;
+            if exclusions.len() == lenient.leniency.exclusions.len() {
+                return lenient;
             }
-            let exclusions = exclusions.clone();
             lenient = self.to_lenient(Leniency { exclusions, ..Leniency::default() });
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hoska_wire::{Epoch, EventId};
 
 use super::Evaluation;
-use super::objection::Origin;
+use super::objection::{Exclusion, Origin};
 use crate::control::Role;
 use crate::identity::{Author, Contact, UserId};
 use crate::index_set::IndexSet;
@@ -31,21 +31,10 @@ pub struct DroppedUser {
     pub(crate) missed_since: Vec<EventId>,
 }
 
-/// The keys that a member has missed after a void grant, removal or leave, and that no restoration covers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct MembershipGap {
-    /// The member.
-    pub user: UserId,
-    /// Whether its grant has omitted them only for want of a decision, which has rejected the removal since.
-    pub is_due: bool,
-    /// The changes that have dropped it.
-    pub(crate) since: Vec<EventId>,
-}
-
 impl ChangeLog {
     /// Returns the change after which `cause` makes the user of `grant` miss keys. A cause further up
     /// the authorities can be older than that grant.
-    fn to_start(&self, grant: &Grant, cause: ChangeIndex) -> ChangeIndex {
+    pub(super) fn to_start(&self, grant: &Grant, cause: ChangeIndex) -> ChangeIndex {
         if self.precedes(cause, grant.change) { grant.change } else { cause }
     }
 
@@ -117,10 +106,19 @@ impl Evaluation<'_> {
     }
 
     /// Lists the carriers of the sustained objections to `grant` and its authorities.
-    fn list_voiding_changes(&mut self, grant: &Grant) -> Vec<ChangeIndex> {
+    pub(super) fn list_voiding_changes(&mut self, grant: &Grant) -> Vec<ChangeIndex> {
+        self.list_objecting_changes(grant, Self::list_sustained_objections)
+    }
+
+    /// Lists the carriers of the objections that `list_objections` has for `grant` and its authorities.
+    pub(super) fn list_objecting_changes(
+        &mut self,
+        grant: &Grant,
+        list_objections: fn(&mut Self, ChangeIndex) -> Vec<Exclusion>,
+    ) -> Vec<ChangeIndex> {
         let (change_log, mut causes) = (self.change_log, Vec::new());
         for change in change_log.iter_authority_chain(grant.change) {
-            let objections = self.list_sustained_objections(change).into_iter();
+            let objections = list_objections(self, change).into_iter();
             let carriers = objections.flat_map(|objection| objection.carriers);
             causes.extend(carriers.filter(|&carrier| !change_log.precedes(change, carrier)));
         }
@@ -153,66 +151,6 @@ impl Evaluation<'_> {
         starts
     }
 
-    /// Returns the membership gap of the member `user`. A later valid removal ends its earlier
-    /// grants too, so a membership gap never spans one.
-    pub(crate) fn find_membership_gap(&mut self, user: UserId) -> Option<MembershipGap> {
-        self.find_membership_gap_after_removal(user)
-            .or_else(|| self.find_membership_gap_after_void_grant(user))
-    }
-
-    /// An admin who does not know that a grant is void can promote its user or update its devices. That
-    /// has no restoration. It is never due, because the void grant can be younger than the missed messages.
-    fn find_membership_gap_after_void_grant(&mut self, user: UserId) -> Option<MembershipGap> {
-        let (change_log, live_grants) = (self.change_log, self.list_live_grants(user));
-        let mut since = BTreeSet::new();
-        for grant in self.iter_grants(user) {
-            let causes = self.list_voiding_changes(grant);
-            let is_unaware = |live: &&Grant| {
-                change_log.precedes(grant.change, live.change)
-                    && causes.iter().all(|&cause| !change_log.precedes(cause, live.change))
-            };
-            let changes = causes.iter().map(|&cause| &change_log.changes[cause]);
-            if self.iter_ending_removals(user, grant.change).next().is_none()
-                && live_grants.iter().any(is_unaware)
-                && !changes.clone().any(|cause| self.is_restored(user, &cause.past))
-            {
-                since.extend(changes.map(|cause| cause.id));
-            }
-        }
-        since.first()?;
-        Some(MembershipGap { user, is_due: false, since: since.into_iter().collect() })
-    }
-
-    fn find_membership_gap_after_removal(&mut self, user: UserId) -> Option<MembershipGap> {
-        let (change_log, mut causes, mut has_void_grant) =
-            (self.change_log, BTreeSet::new(), false);
-        for grant in self.iter_grants(user) {
-            let mut removals = Vec::from_iter(self.iter_ending_removals(user, grant.change));
-            if removals.iter().all(|removal| self.is_backdated(user, removal)) {
-                removals.retain(|removal| {
-                    change_log.precedes(grant.change, removal.change)
-                        && !self.is_restored(user, &change_log.changes[removal.change].past)
-                });
-                has_void_grant |= !removals.is_empty() && self.is_void(grant.change);
-                causes.extend(removals.iter().map(|removal| removal.change));
-            }
-        }
-        causes.first()?;
-        let was_undecided = |grant: &&Grant| {
-            let mut earlier =
-                Evaluation::new(change_log, &change_log.changes[grant.change].past, &[]);
-            let mut known =
-                causes.iter().filter(|&&cause| change_log.precedes(cause, grant.change));
-            known.any(|&cause| earlier.is_void(cause) && !earlier.is_rejected(cause))
-        };
-        let is_due = !has_void_grant
-            && causes.iter().all(|&cause| self.is_rejected(cause))
-            && self.list_live_grants(user).iter().any(was_undecided);
-        let since =
-            BTreeSet::from_iter(causes.into_iter().map(|cause| change_log.changes[cause].id));
-        Some(MembershipGap { user, is_due, since: since.into_iter().collect() })
-    }
-
     /// Returns true if a restoration entitles `user` to a key whose past is `key_past`.
     pub(crate) fn is_restored(&mut self, user: UserId, key_past: &IndexSet) -> bool {
         let (change_log, record) = (self.change_log, self.change_log.get_record(user));
@@ -241,7 +179,7 @@ impl Evaluation<'_> {
     }
 
     /// Two leaves of one user do not cover each other, so only its device can discredit a leave.
-    fn is_backdated(&mut self, user: UserId, removal: &RemovalRecord) -> bool {
+    pub(super) fn is_backdated(&mut self, user: UserId, removal: &RemovalRecord) -> bool {
         if self.change_log.changes[removal.change].author.user != user {
             return self.is_void(removal.change);
         }

@@ -125,10 +125,14 @@ impl<'a> Evaluation<'a> {
                 self.find_admin_rank(author, authority)?;
                 self.iter_grants(user).next().map(|_| None).ok_or(Rejection::NotMember(user))
             }
-            Amendment::Close => self.find_admin_rank(author, authority).map(|_| None),
+
             Amendment::Rename { .. }
             | Amendment::CutoffTime { .. }
             | Amendment::DismissKeys { .. } => Ok(None),
+            Amendment::Close | Amendment::SetUnsyncedSealing { .. } => {
+                self.find_admin_rank(author, authority).map(|_| None)
+            }
+
             Amendment::Succeed { ref name } => {
                 check_name(name)?;
                 let is_successor = self.find_successor() == Some(author);

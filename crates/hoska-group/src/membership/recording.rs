@@ -150,6 +150,9 @@ impl ChangeLog {
                 }
             }
             Amendment::Close => self.closures.push(change),
+            Amendment::SetUnsyncedSealing { is_held } => {
+                self.sealing_settings.push((change, is_held))
+            }
             Amendment::Succeed { name } => {
                 self.successions.insert(change, self.list_resignations(past));
                 let grant =

@@ -237,6 +237,8 @@ impl SyncStore for MemoryStore {
 
     fn monitor_suspensions(&self) {}
 
+    fn confirm_sync_time(&mut self, _: Topic, _: SyncTime) {}
+
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>) {
         self.sync_times.remove(&topic);
         self.sync_times.extend(time.map(|time| (topic, time)));

@@ -19,6 +19,7 @@ mod qr_codes;
 pub mod read_markers;
 mod response;
 pub mod rosters;
+pub mod sealing;
 pub mod storage;
 mod text;
 pub mod transfer;
@@ -59,6 +60,7 @@ fn collect_routes() -> Routes {
         .merge(devices::build_routes())
         .merge(groups::build_routes())
         .merge(administration::build_routes())
+        .merge(sealing::build_routes())
         .merge(messages::build_routes())
         .merge(files::build_routes())
         .merge(read_markers::build_routes())

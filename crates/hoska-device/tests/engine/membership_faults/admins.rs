@@ -126,6 +126,8 @@ fn suspended_member_loses_nothing_while_the_remover_is_offline() {
     save_text(relay, group, &mut carol, "help");
     save_text(relay, group, &mut bob, "between");
     relay.connect(&mut [&mut alice]);
+    assert_eq!(alice.restore_absent_users(group).unwrap(), [carol.get_user_id()]);
+    relay.connect(&mut [&mut alice]);
     relay.connect(&mut [&mut carol]);
     relay.connect(&mut [&mut bob]);
     assert!(has_text(&mut bob, group, "help"));

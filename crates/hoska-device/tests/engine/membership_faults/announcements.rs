@@ -333,17 +333,16 @@ fn exported_addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_messa
     save_text(relay, group, &mut phone, "secret");
     let mut joiner = export_addition(relay, group, &mut laptop);
     relay.connect(&mut [&mut alice, &mut phone, &mut joiner]);
-    assert_eq!(get_membership(&mut joiner, group), Membership::Dropped);
-    assert_eq!(alice.get_group_summary(group).unwrap().dropped_count, 1);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
+    assert_eq!(alice.get_group_summary(group).unwrap().absence_count, 1);
 
-    add_dropped_user(relay, group, &mut alice, &mut joiner);
     save_text(relay, group, &mut alice, "welcome");
     joiner.deliver(relay.envelopes.clone());
     assert_eq!(joiner.get_texts(group), ["welcome"]);
 }
 
 #[test]
-#[should_panic(expected = "K12")]
+
 fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut phone, mut member]) = create_group_with_two_admins(relay);
@@ -353,11 +352,11 @@ fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
     save_text(relay, group, &mut member, "secret");
     let mut joiner = export_addition(relay, group, &mut laptop);
     relay.connect(&mut [&mut alice, &mut joiner]);
-    assert_eq!(joiner.get_texts(group), NO_TEXTS, "K12");
+    assert_eq!(joiner.get_texts(group), NO_TEXTS);
 }
 
 #[test]
-#[should_panic(expected = "K12")]
+
 fn exported_addition_by_a_removed_admin_gives_no_earlier_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut admin, _]) = create_group_with_two_admins(relay);
@@ -366,5 +365,5 @@ fn exported_addition_by_a_removed_admin_gives_no_earlier_message() {
     upload_export(relay, &mut alice);
     let mut joiner = export_addition(relay, group, &mut admin);
     relay.connect(&mut [&mut alice, &mut joiner]);
-    assert_eq!(joiner.get_texts(group), NO_TEXTS, "K12");
+    assert_eq!(joiner.get_texts(group), NO_TEXTS);
 }

@@ -319,7 +319,6 @@ fn delayed_removal_by_a_former_admin_keeps_its_target_from_reading() {
 }
 
 #[test]
-#[should_panic(expected = "K3")]
 fn saved_removal_of_the_creator_binds_before_its_revoking_device_connects() {
     let relay = &mut Relay::default();
     let (group, [mut phone, mut laptop, mut bob]) = create_group_of_linked_creator(relay);
@@ -331,5 +330,5 @@ fn saved_removal_of_the_creator_binds_before_its_revoking_device_connects() {
     laptop.export().into_iter().for_each(|envelope| relay.store(envelope));
     save_text(relay, group, &mut bob, "secret");
     laptop.deliver(relay.envelopes.clone());
-    assert_eq!(laptop.get_texts(group), NO_TEXTS, "K3");
+    assert_eq!(laptop.get_texts(group), NO_TEXTS);
 }

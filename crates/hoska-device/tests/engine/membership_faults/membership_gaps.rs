@@ -44,7 +44,7 @@ fn member_is_not_readmitted_across_a_valid_removal() {
 }
 
 #[test]
-fn decision_after_an_addition_restores_the_membership_gap_only_if_it_rejects_the_removal() {
+fn decision_after_an_addition_leaves_a_membership_gap_only_if_it_rejects_the_removal() {
     for is_removal_saved in [false, true] {
         let relay = &mut Relay::default();
         let [mut alice, mut admin, mut bob] = ["alice", "admin", "bob"].map(Peer::create_user);
@@ -59,6 +59,9 @@ fn decision_after_an_addition_restores_the_membership_gap_only_if_it_rejects_the
         alice.finish_work();
         alice.send_text(group, "missed");
         add_member(relay, group, &mut alice, &mut bob, Role::Member);
+        assert!(!has_text(&mut bob, group, "missed"));
+        assert_eq!(alice.restore_absent_users(group).unwrap().is_empty(), is_removal_saved);
+        relay.connect(&mut [&mut alice, &mut bob]);
         assert_eq!(has_text(&mut bob, group, "missed"), !is_removal_saved);
     }
 }

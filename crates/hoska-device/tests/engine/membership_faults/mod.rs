@@ -20,11 +20,13 @@ mod queued_grants;
 mod queued_renames;
 mod random_devices;
 mod random_histories;
+mod ratified_grants;
 mod reactivated_devices;
 mod recoveries;
 mod relay;
 mod replaced_devices;
 mod reset_secrets;
+mod returning_creators;
 mod short_connections;
 mod stale_admissions;
 mod stale_decisions;
@@ -73,6 +75,11 @@ fn add_dropped_user(relay: &mut Relay, group: GroupId, admin: &mut Peer, user: &
 fn save_text(relay: &mut Relay, group: GroupId, sender: &mut Peer, text: &str) {
     sender.queue_draft(group, build_message(text));
     relay.connect(&mut [sender]);
+}
+
+/// Saves the export of `peer`, as another device that imports it would.
+fn forward_export(relay: &mut Relay, peer: &mut Peer) {
+    peer.export().into_iter().for_each(|envelope| relay.store(envelope));
 }
 
 fn leave_group(peer: &mut Peer, group: GroupId) {

@@ -65,6 +65,11 @@ fn successor_restores_the_joiners_of_the_last_admin_with_their_messages() {
     relay.connect(&mut [&mut alice, &mut laptop]);
     save_text(relay, group, &mut erin, "between");
     relay.connect(&mut [&mut carol, &mut dave, &mut erin]);
+    assert_eq!(dave.get_texts(group), ["saved"]);
+    let successor =
+        if list_admin_names(&mut dave, group) == ["carol"] { &mut carol } else { &mut erin };
+    assert_eq!(successor.restore_absent_users(group).unwrap(), [dave.get_user_id()]);
+    relay.connect(&mut [successor, &mut dave]);
     assert_eq!(dave.get_texts(group), ["saved", "between"]);
     assert_eq!(erin.get_late_texts(group), NO_TEXTS);
 }

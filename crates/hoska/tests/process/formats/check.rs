@@ -10,7 +10,7 @@ use hoska_relay::files::{read_json, read_key};
 use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::snapshot::{assert_includes, read_attachment, read_conversation, read_store};
 use super::texts::IdentityTexts;
@@ -109,10 +109,17 @@ fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
         assert!(error.as_str().unwrap().contains("from a backup"), "{error}");
         let groups = actual["groups"].as_array_mut().unwrap().iter_mut();
         let operations = groups.flat_map(|group| group["unsaved"].as_array_mut().unwrap());
-        operations.filter(|it| it["error"] == error).for_each(|it| it["error"] = Value::Null);
+        // The original waited for relays, and the restored draft waits for the user.
+        let blocker = json!(SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new()));
+        for operation in operations.filter(|it| it["error"] == error) {
+            operation["error"] = Value::Null;
+            assert!(std::mem::replace(&mut operation["blocker"], blocker.clone()).is_null());
+        }
+        actual["operations"][0]["blocker"] = blocker.clone();
         let mut groups = actual["groups"].as_array_mut().unwrap().iter_mut();
         let group = groups.find(|it| it["details"]["group_id"] == group_id.to_string()).unwrap();
         assert_eq!(std::mem::replace(&mut group["details"]["restored_count"], 0.into()), 1);
+        group["details"]["sealing_blocker"] = blocker;
     } else {
         let time = actual["operations"][0]["sent_at_ms"].as_u64().unwrap();
         let original_time = (time - POSTDATING_SECONDS * 1000).to_string();

@@ -46,6 +46,7 @@ pub fn read_conversation(device: &Client, group_id: GroupId) -> Value {
         recipient_count: None,
         is_unread: false,
         has_urgent_mark: false,
+        sealed_unsynced: false,
         ..message
     });
     let members = device.get_group(group_id).unwrap().members;

@@ -1,0 +1,127 @@
+//! What relays have confirmed about each topic, and how long drafts still wait for a ratification.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_base::Error;
+use hoska_gate::Batch;
+use hoska_group::UserId;
+use hoska_sync::store::SyncTime;
+use hoska_wire::{EventId, Topic};
+
+/// How long a device that cannot ratify holds its drafts. It exceeds the time for which other admins
+/// leave a decision to the excluding device.
+const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The syncs that a quorum of relays has confirmed. A timeout confirms none.
+#[derive(Default)]
+pub struct SyncEvidence {
+    times: BTreeMap<Topic, SyncTime>,
+    /// The values of `groups.last_sync_ms` that are not written yet.
+    unwritten_times: BTreeMap<Topic, u64>,
+}
+
+impl SyncEvidence {
+    /// Records that the device has the control events that were saved before `time`, which is
+    /// `unix_ms` on the wall clock.
+    pub fn record_confirmation(&mut self, topic: Topic, time: SyncTime, unix_ms: u64) {
+        if self.times.get(&topic).is_none_or(|previous| time > *previous) {
+            self.times.insert(topic, time);
+            self.unwritten_times.insert(topic, unix_ms);
+        }
+    }
+
+    pub fn discard_confirmation(&mut self, topic: Topic) {
+        self.times.remove(&topic);
+    }
+
+    pub fn is_confirmed_since(&self, topic: Topic, min_time: SyncTime) -> bool {
+        self.times.get(&topic).is_some_and(|time| *time >= min_time)
+    }
+
+    /// Call it in a transaction that writes anyway, so that a sync causes no fsync. A time that is
+    /// lost only makes the last sync look older.
+    pub fn write_times(&mut self, batch: &Batch<'_>) -> Result<(), Error> {
+        for (topic, unix_ms) in std::mem::take(&mut self.unwritten_times) {
+            let update = "UPDATE groups SET last_sync_ms = ? WHERE topic = ?";
+            batch.execute(update, (unix_ms, topic.0))?;
+        }
+        Ok(())
+    }
+
+    /// Records that the message `id` in `topic` was sealed without evidence.
+    pub fn mark_unsynced(&self, batch: &Batch<'_>, topic: Topic, id: EventId) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO unsynced_operations
+                      SELECT ?, ifnull(?, last_sync_ms) FROM groups WHERE topic = ?";
+        Ok(batch.execute(insert, (id.0, self.unwritten_times.get(&topic), topic.0)).map(drop)?)
+    }
+}
+
+/// Returns `None` unless the own message `id` was sealed without evidence, and otherwise the time of
+/// the last sync before that, if there was one.
+pub fn find_unsynced_mark(batch: &Batch<'_>, id: EventId) -> Result<Option<Option<u64>>, Error> {
+    let query = "SELECT last_sync_ms FROM unsynced_operations WHERE event_id = ?";
+    Ok(batch.query_optional(query, [id.0], |row| row.get(0))?)
+}
+
+/// The connected time for which each group's drafts wait for the ratification of dropped users.
+#[derive(Default)]
+pub struct RatificationWaits(BTreeMap<Topic, RatificationWait>);
+
+#[derive(Default)]
+struct RatificationWait {
+    users: BTreeSet<UserId>,
+    remaining_time: Duration,
+}
+
+impl RatificationWaits {
+    /// Returns true if a wait for all of `users` has ended.
+    pub fn has_timed_out(&self, topic: Topic, users: &[UserId]) -> bool {
+        self.0.get(&topic).is_some_and(|wait| {
+            wait.remaining_time.is_zero() && users.iter().all(|user| wait.users.contains(user))
+        })
+    }
+
+    /// Starts a wait for `users` unless one has ended, and returns the remaining time. Further users
+    /// join a running wait, so that a series of exclusions cannot prolong it.
+    pub fn start_wait(&mut self, topic: Topic, users: &[UserId]) -> Duration {
+        if self.has_timed_out(topic, users) {
+            return Duration::ZERO;
+        }
+        let wait = self.0.entry(topic).or_default();
+        if wait.remaining_time.is_zero() {
+            wait.remaining_time = RATIFICATION_TIMEOUT;
+        }
+        wait.users.extend(users);
+        wait.remaining_time
+    }
+
+    /// Call it when no user of `topic` awaits a ratification.
+    pub fn end_wait(&mut self, topic: Topic) {
+        self.0.remove(&topic);
+    }
+
+    pub fn advance(&mut self, elapsed: Duration) {
+        for wait in self.0.values_mut() {
+            wait.remaining_time = wait.remaining_time.saturating_sub(elapsed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn further_users_do_not_prolong_a_running_wait_but_start_one_after_it() {
+        let (mut waits, topic) = (RatificationWaits::default(), Topic([1; 32]));
+        let users = [1, 2, 3].map(|byte| UserId([byte; 32]));
+        assert_eq!(waits.start_wait(topic, &users[..1]), RATIFICATION_TIMEOUT);
+        waits.advance(RATIFICATION_TIMEOUT / 2);
+        assert_eq!(waits.start_wait(topic, &users[..2]), RATIFICATION_TIMEOUT / 2);
+        assert!(!waits.has_timed_out(topic, &users[..2]));
+        waits.advance(RATIFICATION_TIMEOUT / 2);
+        assert!(waits.has_timed_out(topic, &users[..2]) && !waits.has_timed_out(topic, &users));
+        assert_eq!(waits.start_wait(topic, &users), RATIFICATION_TIMEOUT);
+    }
+}

@@ -1,0 +1,198 @@
+//! What a device seals without evidence from relays, and how it says so.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use hoska_device::Admission;
+use hoska_device::Environment;
+use hoska_device::model::*;
+use hoska_device::sync::store::{LookupOutcome, SyncStore, SyncTime};
+
+use crate::support::{Peer, build_environment, build_message};
+
+/// Returns a group, its admin and a member.
+fn create_pair(setting: UnsyncedSealing) -> (GroupId, Peer, Peer) {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.set_unsynced_sealing(group, setting).unwrap();
+    alice.finish_sync(group);
+    bob.pull(&mut alice);
+    bob.finish_sync(group);
+    (group, alice, bob)
+}
+
+fn disconnect(peer: &mut Peer, group: GroupId) {
+    [peer.get_inbox(), group].into_iter().for_each(|topic| peer.set_control_synced(topic, false));
+}
+
+/// The reachable relays have answered, and no quorum has.
+fn sync_by_timeout(peer: &mut Peer, group: GroupId) {
+    disconnect(peer, group);
+    for topic in [peer.get_inbox(), group] {
+        SyncStore::set_control_synced(&mut **peer, topic, true);
+        peer.set_sync_time(topic, Some(SyncTime::MAX));
+    }
+    peer.finish_work();
+}
+
+fn find_blocker(peer: &mut Peer, group: GroupId) -> Option<(BlockerKind, bool)> {
+    let blocker = peer.get_group_summary(group).unwrap().sealing_blocker;
+    blocker.map(|blocker| (blocker.kind, blocker.is_held))
+}
+
+fn queue_addition(admin: &mut Peer, group: GroupId, joiner: &mut Peer) {
+    let admission = Admission::parse(&[joiner.get_contact()]).unwrap();
+    admin.admit_members(group, &admission, Role::Member).unwrap();
+    admin.finish_work();
+}
+
+fn finish_lookup(peer: &mut Peer, user: &mut Peer, outcome: LookupOutcome) {
+    peer.finish_lookups(&[(user.get_user_id(), outcome)].into()).unwrap();
+    peer.finish_work();
+}
+
+#[test]
+fn only_a_message_without_evidence_is_marked_and_has_the_time_of_the_last_sync() {
+    let (group, _, bob) = create_pair(UnsyncedSealing::Allow);
+    let open_at = |peer: Peer, seconds| {
+        let clock = Box::new(move || UNIX_EPOCH + Duration::from_secs(seconds));
+        let environment = Environment { clock, ..build_environment(&format!("at {seconds}")) };
+        Peer::open_with_environment(peer.close(), environment)
+    };
+    let mut bob = open_at(bob, 100);
+    bob.mark_synced(group);
+    let confirmed = bob.queue_draft(group, build_message("confirmed"));
+    let mut bob = open_at(bob, 200);
+    let exported = bob.queue_draft(group, build_message("exported"));
+    assert_eq!(find_blocker(&mut bob, group), Some((BlockerKind::Unsynced, false)));
+    assert_eq!(bob.get_operation(exported).unwrap().error, None);
+    bob.export();
+    let timed_out = bob.queue_draft(group, build_message("timed out"));
+    sync_by_timeout(&mut bob, group);
+
+    let operations = [confirmed, exported, timed_out].map(|id| bob.get_operation(id).unwrap());
+    let marks = operations.map(|it| (it.sealed_unsynced, it.last_sync_ms));
+    assert_eq!(marks, [(false, None), (true, Some(100_000)), (true, Some(100_000))]);
+    let marks = Vec::from_iter(bob.get_messages(group).iter().map(|it| it.sealed_unsynced));
+    assert_eq!(marks, [false, true, true]);
+}
+
+#[test]
+fn held_draft_survives_an_export_and_a_timeout_and_excludes_the_removed_member() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
+    let mut target = Peer::create_user("target");
+    queue_addition(&mut alice, group, &mut target);
+    alice.finish_sync(group);
+    [&mut bob, &mut target].into_iter().for_each(|peer| peer.pull(&mut alice));
+    [&mut alice, &mut bob].into_iter().for_each(|peer| disconnect(peer, group));
+    alice.remove(group, &mut target);
+    assert_eq!(alice.get_member_names(group), ["alice", "bob"]);
+
+    let id = bob.queue_draft(group, build_message("secret"));
+    bob.export();
+    sync_by_timeout(&mut bob, group);
+    assert_eq!(find_blocker(&mut bob, group), Some((BlockerKind::Unsynced, true)));
+    assert!(bob.get_operation(id).unwrap().error.is_some());
+
+    bob.pull(&mut alice);
+    bob.finish_sync(group);
+    let operation = bob.get_operation(id).unwrap();
+    assert_eq!((operation.state, operation.sealed_unsynced), (OperationState::Sealed, false));
+    target.pull(&mut bob);
+    assert!(target.get_texts(group).is_empty());
+}
+
+#[test]
+fn admin_releases_held_drafts_without_relays() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
+    [&mut alice, &mut bob].into_iter().for_each(|peer| disconnect(peer, group));
+    bob.queue_draft(group, build_message("help"));
+    assert!(bob.set_unsynced_sealing(group, UnsyncedSealing::Allow).is_err());
+    alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    bob.pull(&mut alice);
+    alice.pull(&mut bob);
+    assert_eq!(alice.get_texts(group), ["help"]);
+}
+
+#[test]
+fn hold_wins_over_a_concurrent_setting() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Allow);
+    alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+    bob.pull(&mut alice);
+    bob.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
+    // The second setting is deeper than bob's.
+    (0..2).for_each(|_| alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap());
+    alice.pull(&mut bob);
+    assert_eq!(alice.get_group(group).unwrap().unsynced_sealing, UnsyncedSealing::Hold);
+}
+
+#[test]
+fn held_group_exports_no_addition_rename_or_history() {
+    let (group, mut alice, _) = create_pair(UnsyncedSealing::Hold);
+    alice.send_text(group, "history");
+    disconnect(&mut alice, group);
+    let mut joiner = Peer::create_user("joiner");
+    alice.request_rename(group, "Fuel").unwrap();
+    alice.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+    let mut sibling = alice.link_sibling("sibling");
+    sibling.pull(&mut alice);
+    assert_eq!(alice.get_member_names(group), ["alice", "bob"]);
+    assert_eq!(alice.get_group_summary(group).unwrap().name, "Water");
+    assert!(sibling.get_texts(group).is_empty());
+
+    alice.finish_sync(group);
+    sibling.pull(&mut alice);
+    assert_eq!(sibling.get_member_names(group), ["alice", "bob", "joiner"]);
+    assert_eq!(sibling.get_group_summary(group).unwrap().name, "Fuel");
+    assert_eq!(sibling.get_texts(group), ["history"]);
+}
+
+#[test]
+fn slow_lookup_delays_only_its_grant_and_later_drafts_until_an_override() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
+    let mut joiner = Peer::create_user("joiner");
+    disconnect(&mut alice, group);
+    alice.queue_draft(group, build_message("before"));
+    queue_addition(&mut alice, group, &mut joiner);
+    let id = alice.queue_draft(group, build_message("after"));
+    [alice.get_inbox(), group].into_iter().for_each(|topic| alice.set_control_synced(topic, true));
+    alice.finish_work();
+    // The outage has outdated the lookups for the unsaved creation.
+    let creation = [alice.get_user_id(), bob.get_user_id()].map(|it| (it, LookupOutcome::Complete));
+    alice.finish_lookups(&creation.into()).unwrap();
+    alice.finish_work();
+    assert_eq!(alice.get_texts(group), ["before"]);
+    let blocker = alice.get_operation(id).unwrap().blocker.unwrap();
+    assert_eq!(
+        (blocker.kind, &blocker.user_ids[..]),
+        (BlockerKind::IncompleteLookup, &[joiner.get_user_id()][..])
+    );
+
+    alice.override_lookups(group, &blocker.user_ids).unwrap();
+    alice.finish_work();
+    assert_eq!(alice.get_texts(group), ["before", "after"]);
+    joiner.pull(&mut alice);
+    assert_eq!(joiner.get_texts(group), ["after"]);
+    assert_eq!(alice.list_unchecked_users().unwrap().len(), 1, "the lookup must continue");
+}
+
+#[test]
+fn lookup_that_relays_cannot_complete_marks_messages_or_holds_the_grant() {
+    for setting in [UnsyncedSealing::Allow, UnsyncedSealing::Hold] {
+        let ((group, mut alice, _), mut joiner) =
+            (create_pair(setting), Peer::create_user("joiner"));
+        queue_addition(&mut alice, group, &mut joiner);
+        let id = alice.queue_draft(group, build_message("welcome"));
+        finish_lookup(&mut alice, &mut joiner, LookupOutcome::Partial);
+        let is_held = setting == UnsyncedSealing::Hold;
+        assert_eq!(
+            find_blocker(&mut alice, group),
+            is_held.then_some((BlockerKind::IncompleteLookup, true))
+        );
+        finish_lookup(&mut alice, &mut joiner, LookupOutcome::Complete);
+        let operation = alice.get_operation(id).unwrap();
+        assert_eq!(
+            (operation.state, operation.sealed_unsynced),
+            (OperationState::Sealed, !is_held)
+        );
+    }
+}

@@ -1,0 +1,89 @@
+//! The states of a group in which a device seals nothing although it is live.
+
+use hoska_wire::EventId;
+use rand::CryptoRng;
+
+use super::{Authored, Group};
+use crate::amendment::Amendment;
+use crate::error::AuthorError;
+use crate::identity::{LocalDevice, UserId};
+use crate::membership::{CreatorRemoval, Evaluation};
+
+/// What every send asks about. It is evaluated once per change.
+#[derive(Clone, Debug)]
+pub(super) struct SealingState {
+    creator_removals: Vec<CreatorRemoval>,
+    undecided_users: Vec<UserId>,
+    holds_unsynced_drafts: bool,
+}
+
+impl Group {
+    /// Returns the user who has created the group.
+    pub fn get_creator(&self) -> UserId {
+        self.change_log.get_creator()
+    }
+
+    /// Lists the removals by other users that end the creator's original grant, and that no grant has
+    /// answered. A device stores them for [`Self::list_reverted_removals`].
+    pub fn list_creator_removals_in_effect(&self) -> Vec<EventId> {
+        let removals = self.get_sealing_state().creator_removals.iter();
+        removals.filter(|removal| removal.is_in_effect).map(|removal| removal.id).collect()
+    }
+
+    /// Returns false if [`Self::list_reverted_removals`] is empty on every device.
+    pub fn may_have_reverted_removals(&self) -> bool {
+        !self.get_sealing_state().creator_removals.is_empty()
+            && self.get_current_view().find_member(self.get_creator()).is_some()
+    }
+
+    /// Lists the removals in spite of which the creator is a member, without a grant by an admin who
+    /// is independent of it. A void one counts only if it is in `once_effective_ids`, or if it is void
+    /// by the creator's own exclusions that await a ratification.
+    pub fn list_reverted_removals(&self, once_effective_ids: &[EventId]) -> Vec<EventId> {
+        let removals = self.get_sealing_state().creator_removals.iter();
+        let is_reverted = |removal: &&CreatorRemoval| {
+            self.may_have_reverted_removals()
+                && (removal.stands || once_effective_ids.contains(&removal.id))
+        };
+        removals.filter(is_reverted).map(|removal| removal.id).collect()
+    }
+
+    /// Returns true if a grant of the creator by `user` would answer each of `removal_ids`.
+    pub fn can_readmit_creator(&self, user: UserId, removal_ids: &[EventId]) -> bool {
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
+            .can_readmit_creator(user, removal_ids)
+    }
+
+    /// Lists the dropped users whom the pending ratifications can make members again, by ID.
+    pub fn list_undecided_users(&self) -> &[UserId] {
+        &self.get_sealing_state().undecided_users
+    }
+
+    /// Returns true if an admin has chosen that devices seal only with evidence from relays.
+    pub fn holds_unsynced_drafts(&self) -> bool {
+        self.get_sealing_state().holds_unsynced_drafts
+    }
+
+    /// Sets [`Self::holds_unsynced_drafts`].
+    pub fn set_unsynced_sealing(
+        &self,
+        local: LocalDevice,
+        is_held: bool,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
+        self.amend(local, Amendment::SetUnsyncedSealing { is_held }, rng)
+    }
+
+    fn get_sealing_state(&self) -> &SealingState {
+        self.sealing_state.get_or_init(|| {
+            let (changes, view) = (self.collect_changes(), self.get_current_view());
+            let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
+            let users = self.iter_granted_users().filter(|&user| view.find_member(user).is_none());
+            SealingState {
+                creator_removals: evaluation.list_creator_removals(),
+                undecided_users: evaluation.select_undecided_users(users.collect()),
+                holds_unsynced_drafts: evaluation.holds_unsynced_drafts(),
+            }
+        })
+    }
+}
