@@ -1,6 +1,6 @@
 # A removed creator returns by a stale revocation
 
-Row K3, rank 2. Status: narrowed; open if a courier saves the revocation, after a reset, for a remover whom it did not know as an admin, and for modified clients.
+Row K3, rank 2. Status: the leak is fixed. The creator can still return, and members then [seal nothing](../no-implicit-readmission.md) until she leaves or is readmitted.
 
 **Found by** the simulator.
 
@@ -14,11 +14,13 @@ Each of the [five rules that were tried](../open-exclusions.md) gives the group 
 **The creator repeats the removal.** Its first sync does divide the histories, as for every other event of a revoked device: a step-down that was saved by then is ratified. If the step-down and the removal stand, the creator's device leaves.
 No stored event is judged differently. Every ratification must accept the step-down, or an admin could add one for a step-down that a thief has backdated.
 
-**What remains.** Members seal for the creator between the upload of its revocation and that leave: for seconds, or for good if a courier uploads. Letting members wait meanwhile was rejected,
+**What remained.** Members sealed for the creator between the upload of its revocation and that leave: for seconds, or for good if a courier uploads. Letting members wait meanwhile was rejected,
 because nobody can remove a creator who never returns, and the group would be blocked for good. A disowned leave without a removal is not repeated: that is the documented undo.
 
 **A regression.** An independent tester (a model) of this fix let a thief add an accomplice, step down and have the creator removed, all after a courier had saved the revocation. The owner's device then left
 (`membership/revoked_device_makes_the_creator_leave`). It now leaves only if it knew the remover as an admin when it revoked, and [the removal was saved first](admin-with-a-stolen-device-removes-the-creator.md). The simulator's scenario has the same events as that theft, so
 `open-violations/creator-returns-by-an-exported-revocation` stays an expected failure.
 
-**Tests.** `removed_creator_does_not_stay_by_an_exported_revocation` and `creator_stays_although_its_revoked_device_backdates_a_handover` in `mishaps/conflicts.rs`, which also has the expected failure.
+**The fix** takes that cost after all: a blocked group has a visible exit, and a leak has none. `membership_faults/returning_creators.rs` has its histories.
+
+**Tests.** `removed_creator_does_not_stay_by_an_exported_revocation` and `creator_stays_although_its_revoked_device_backdates_a_handover` in `mishaps/conflicts.rs`.

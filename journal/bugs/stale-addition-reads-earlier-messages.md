@@ -1,6 +1,6 @@
 # The joiner of a stale device reads messages from before its addition
 
-Row K12, rank 2. Status: fixed for grants that go through relays and after a self-demotion; open for files after other exclusions.
+Row K12, rank 2. Status: fixed. A ratification [restores nothing](../no-implicit-readmission.md).
 
 **Found by** the random histories of the engine's tests.
 
@@ -20,4 +20,6 @@ the same drop after a stale self-demotion (`membership/self_demotion_drops_a_sav
 I applied that narrower rule to leaves as well. The expected failure then passed, but `leave_from_a_stale_sibling_loses_nothing` still failed, with two honest joiners dropped.
 Ratifying without the `Restore` was rejected on paper: those joiners would lack messages until an admin noticed.
 
-**Tests.** `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the expected failures for a leave and a removal.
+**The fix** is that rejected option, with the missing part: the admin is prompted, the joiner is told, and messages wait for the ratification so that few are missed. The rule for self-demotions is gone.
+
+**Tests.** `membership_faults/ratified_grants.rs`, `addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_message`, and its exported variant in `mishaps/announcements.rs`, which also has the cases of a leave and a removal.
