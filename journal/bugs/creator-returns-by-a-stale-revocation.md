@@ -19,7 +19,7 @@ because nobody can remove a creator who never returns, and the group would be bl
 
 **A regression.** An independent tester (a model) of this fix let a thief add an accomplice, step down and have the creator removed, all after a courier had saved the revocation. The owner's device then left
 (`membership/revoked_device_makes_the_creator_leave`). It now leaves only if it knew the remover as an admin when it revoked, and [the removal was saved first](admin-with-a-stolen-device-removes-the-creator.md). The simulator's scenario has the same events as that theft, so
-`open-violations/creator-returns-by-an-exported-revocation` stays an expected failure.
+`creator-returns-by-an-exported-revocation` was an expected failure.
 
 **The fix** takes that cost after all: a blocked group has a visible exit, and a leak has none. `membership_faults/returning_creators.rs` has its histories.
 

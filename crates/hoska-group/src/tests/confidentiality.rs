@@ -210,6 +210,14 @@ fn openly_removed_admin_and_its_accomplice_decrypt_nothing_before_or_after_the_d
     [&mut bob, &mut carol, &mut mallory]
         .into_iter()
         .for_each(|device| _ = device.request_keys(&alice));
+    assert!(!carol.can_read(&suspended));
+    alice
+        .commit(|group, local, rng| group.readmit(local, &[carol.to_contact()], Role::Member, rng))
+        .unwrap();
+    carol.receive(&alice.applied);
+    [&mut bob, &mut carol, &mut mallory]
+        .into_iter()
+        .for_each(|device| _ = device.request_keys(&alice));
     assert!(carol.can_read(&suspended));
     let sealed = [seal_every_kind(&mut alice), decision, vec![suspended]].concat();
     assert_boundary(&[&bob, &mallory], &alice, &[earlier], &sealed);

@@ -54,7 +54,8 @@ fn describe_event(
 fn generate_amendments() -> Vec<Value> {
     let [mut dave, mut erin, frank] = create_members(["dave", "erin", "frank"]);
     promote(&mut dave, &mut erin);
-    erin.grant(&Device::new("grace"), Role::Member).unwrap();
+    let grace = Device::new("grace");
+    erin.grant(&grace, Role::Member).unwrap();
     erin.send("hello");
     dave.commit(|group, local, rng| group.demote(local, erin.user(), rng)).unwrap();
     dave.remove_unsynced(&frank);
@@ -67,6 +68,9 @@ fn generate_amendments() -> Vec<Value> {
     dave.log.merge(&UserLog::recover(&dave.recovery_key, recovered, 1_800_000_001)).unwrap();
     dave.rotate_key();
     dave.decide(SyncProgress::Messages, &[&erin]);
+    dave.commit(|group, local, rng| group.readmit(local, &[grace.to_contact()], Role::Member, rng))
+        .unwrap();
+    dave.commit(|group, local, rng| group.set_unsynced_sealing(local, true, rng)).unwrap();
     dave.commit(|group, local, rng| group.rename(local, "depot", rng)).unwrap();
     dave.commit(|group, local, rng| group.close(local, rng)).unwrap();
     dave.commit(|group, local, rng| group.leave_unsynced(local, None, rng)).unwrap();
