@@ -17,7 +17,7 @@ Measured with random keys (`HOSKA_INDEX_MIB=3500 cargo test -p hoska-relay flush
 | 2,685 (the largest peak up to 3,500) | 1,053 | 1,232 |
 
 So no other program was needed. From about 240 MiB of index, some two million events, a relay that filled its own disk could fail in a
-compaction. The partial output then took the last free block.
+compaction. On a tmpfs with 48 MiB free and 48 MiB of tables, one flush poisoned the database.
 
 ## Options
 

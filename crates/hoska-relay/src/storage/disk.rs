@@ -365,10 +365,21 @@ mod tests {
         fs::read_dir(path).into_iter().flatten().flatten().map(measure_entry).sum()
     }
 
-    /// Returns rows of 1 KiB whose keys are spread like event IDs.
-    fn build_rows(numbers: impl Iterator<Item = u64>) -> Vec<(Vec<u8>, Option<Bytes>)> {
-        let keys = numbers.map(|number| blake3::hash(&number.to_be_bytes()).as_bytes().to_vec());
-        keys.map(|key| (key, Some(Bytes::from_static(&[0; 1000])))).collect()
+    /// Flushes 12 MiB of rows whose keys are spread like event IDs, and waits for the compactions.
+    /// Returns the peak growth of the tables in bytes.
+    fn write_table(storage: &DiskStorage, row_numbers: impl Iterator<Item = u64>) -> u64 {
+        let (initial_bytes, mut peak_bytes) = (measure_directory(storage.index.path()), 0);
+        let keys = row_numbers.take(12_000).map(|number| blake3::hash(&number.to_be_bytes()));
+        let rows = keys.map(|key| (key.as_bytes().to_vec(), Some(Bytes::from_static(&[0; 1000]))));
+        storage.write_index(rows.collect()).unwrap();
+        let compaction_count = storage.database.compactions_completed();
+        storage.index.rotate_memtable().unwrap();
+        while storage.database.compactions_completed() < compaction_count + 2 {
+            storage.database.persist(PersistMode::Buffer).expect("no worker has failed");
+            peak_bytes = peak_bytes.max(measure_directory(storage.index.path()));
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        peak_bytes.saturating_sub(initial_bytes)
     }
 
     /// `HOSKA_INDEX_MIB` sets the size of the index, so that deeper levels can be measured.
@@ -377,21 +388,12 @@ mod tests {
         let index_mib = std::env::var("HOSKA_INDEX_MIB").map_or(80, |it| it.parse().unwrap());
         let directory = tempfile::tempdir().unwrap();
         let storage = DiskStorage::open(directory.path()).unwrap();
-        let tables = storage.index.path();
         let mut row_numbers = 0..;
         while storage.index.disk_space() < index_mib << 20 {
             let required_bytes = MEMTABLE_BYTES + storage.estimate_compaction_bytes();
-            let initial_bytes = measure_directory(tables);
-            storage.write_index(build_rows(row_numbers.by_ref().take(12_000))).unwrap();
-            let compaction_count = storage.database.compactions_completed();
-            storage.index.rotate_memtable().unwrap();
-            let mut peak_bytes = 0;
-            while storage.database.compactions_completed() < compaction_count + 2 {
-                peak_bytes = peak_bytes.max(measure_directory(tables));
-                std::thread::sleep(std::time::Duration::from_millis(1));
-            }
-            let written_bytes = peak_bytes.saturating_sub(initial_bytes);
-            println!("{:?}", [initial_bytes, written_bytes, required_bytes].map(|it| it >> 20));
+            let (table_bytes, written_bytes) =
+                (storage.index.disk_space(), write_table(&storage, &mut row_numbers));
+            println!("{:?}", [table_bytes, written_bytes, required_bytes].map(|it| it >> 20));
             assert!(written_bytes <= required_bytes, "{written_bytes} > {required_bytes}");
         }
     }
@@ -399,29 +401,31 @@ mod tests {
     /// Runs itself again in a new mount namespace, with a small file system as `TMPDIR`.
     #[test]
     #[ignore = "needs unshare and the right to create a mount namespace"]
-    fn index_that_fills_its_disk_stays_usable() {
+    fn index_stays_usable_on_a_disk_without_space_for_a_merge() {
         const NAMESPACE_VARIABLE: &str = "HOSKA_TEST_IN_NAMESPACE";
         let directory = tempfile::tempdir().unwrap();
         if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
-            let script = "mount -t tmpfs -o size=150m tmpfs \"$TMPDIR\" \
-                && exec \"$0\" --ignored index_that_fills_its_disk_stays_usable";
+            let script = "mount -t tmpfs -o size=300m tmpfs \"$TMPDIR\" \
+                && exec \"$0\" --ignored index_stays_usable_on_a_disk_without_space_for_a_merge";
             let mut command = std::process::Command::new("unshare");
             command.args(["--mount", "--map-root-user", "sh", "-c", script]);
             command.arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1");
             return assert!(command.env("TMPDIR", directory.path()).status().unwrap().success());
         }
         let (storage, mut row_numbers) = (DiskStorage::open(directory.path()).unwrap(), 0..);
+        // The next flush makes a merge of all tables due.
+        for _ in 0..4 {
+            write_table(&storage, &mut row_numbers);
+        }
+        let statistics = rustix::fs::statvfs(directory.path()).unwrap();
+        let filler_length = statistics.f_bavail * statistics.f_frsize - 3 * MEMTABLE_BYTES;
+        let filler = directory.path().join("filler");
+        fs::write(&filler, vec![1; filler_length as usize]).unwrap();
         while storage.has_index_space().unwrap() {
-            storage.write_index(build_rows(row_numbers.by_ref().take(MAX_BUFFERED_ROWS))).unwrap();
-            while storage.database.outstanding_flushes() + storage.index.sealed_memtable_count() > 0
-            {
-                std::thread::yield_now();
-            }
+            write_table(&storage, &mut row_numbers);
         }
-        while storage.database.active_compactions() > 0 {
-            std::thread::yield_now();
-        }
-        storage.sync_index().unwrap();
+        fs::remove_file(filler).unwrap();
+        write_table(&storage, &mut row_numbers);
     }
 
     #[test]

@@ -49,6 +49,8 @@ fn relays_and_a_device_whose_logs_are_blocked_deliver_a_message() {
                 Daemon::start(Command::new(&relay.command[0]).args(&relay.command[1..]))
             }),
         );
+    let is_ready = |index| fixture.cluster.get_relay_status(index).is_ok_and(|it| it.is_ready);
+    wait_until("the relays are ready", || (0..3).all(is_ready));
     let mut command = Command::new(get_binary());
     let _device = Daemon::start(command.args(["device", "--data-dir"]).arg(&ben.data_directory));
     let find_endpoint = || Endpoint::find(&ben.data_directory).unwrap();
