@@ -98,6 +98,7 @@ fn shuffled_reversed_and_duplicated_arrival_give_the_same_history() {
     // Only `last_sequence` may differ: it is a position in the device's own feed.
     let mut expected = (alice.get_history(group_id), alice.get_group(group_id).unwrap());
     expected.1.summary.unread_count = 6 * 2 * 120;
+    expected.1.summary.outbox = OutboxCounts::default();
     assert_eq!(expected.0.len(), 6 * 2 * 120);
 
     let lines = alice.export_lines(0).unwrap();
