@@ -72,3 +72,26 @@ now sends it once, when it has both branches. That is one notice per member, lik
 The key and the invitation are published concurrently, so the admin can still fail after only the invitation has arrived. A joiner that gets its
 admission in a file, or whose branch ends in the key of another device that is offline, depends on its key request as before. So do the members
 that a leave has missed if it is exported or has the recovery key, which cannot wait.
+
+## Turns instead of repeated merges
+
+With [author proofs](author-proofs.md), a merge is no longer what prevents the leak: the joiner waits, and asks for the key. So a merge can be late.
+`membership-burst` (36 changes by four admins in 4 s, 115 devices, 60 kbit/s up) made 203 and 218 keys.
+
+Two feedback loops caused that. Every author of a last key merged again for each further change, and each merge made another such author. And the
+delay of 100 ms per roster position let ten devices merge in every second that a key was in transit. All groups shared that timer, so any review ended it early too.
+
+| Option | Result |
+|---|---|
+| No merges but the senders' | A blocked joiner and a member would have to be connected at once. Not built. |
+| Restart the delay at each change | Continuous changes would postpone a merge for good. Not built. |
+| **Only a key that follows its author's own change merges at once. Others take turns of 2 s with 1, 2, 4 and more devices, and the timer watches the oldest unmerged key.** | 79 keys, of which about 5 only merge |
+
+The table `merged_groups` is gone. The other keys are one per change, 12 before changes that follow another admin's, about 13 by senders and about 16 under cutoffs.
+
+`has_unopened_exclusion` compared all pairs of branches through a cache of four views. Each last key now keeps its roster as a set of ranges, so a change evaluates one view and
+then does one subtraction per branch.
+
+**A ratification without its key.** With the announcements gone, the stored simulation `cutoff-by-an-admin-too-junior-to-ratify` uploaded a ratification and lost its link before the following
+key, with 9 of 16 seeds. The readmitted device had no wrap, and a dropped device requests no keys. I first took that for a late merge. Letting dropped devices request keys would add a broadcast every 5 s
+for each of them. Instead every member takes a turn to rotate in that state, and 16 of 16 pass.

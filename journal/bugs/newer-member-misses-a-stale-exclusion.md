@@ -1,6 +1,6 @@
 # A newer member cannot open a stale device's exclusion
 
-Rank 1. Status: the leak is fixed, except after some revocations of the remover; the wait that replaces it is permanent if no holder of the key returns.
+Rank 1. Status: fixed by [author proofs](../author-proofs.md), which replace the announcements below. If no holder of the key returns, an admin can dismiss it.
 
 **Found by** an independent tester (a model) of histories. A connected admin added Carol while Bob's laptop was offline. The laptop's revocation, or the second of its removals, was saved, and Carol then sealed for the target.
 

@@ -23,7 +23,7 @@ with an error, and `remove-everywhere` is queued until the admission. A last adm
 an old store, because the removal is behind keys that the device lacks.
 
 **Tests.** `removed_member_with_an_old_store_cannot_admit_a_recovered_device`, which is expected to fail; `recovered_device_seals_nothing_for_…`, which passes since [removals are announced](newer-member-misses-a-stale-exclusion.md); `mishaps/revived_devices.rs`; the scripts `membership/reset_on_revoked_device_*`.
-The simulator found the wait for a member that never returns with seed 53001029, which is `open-violations/revived-device-waits-for-a-destroyed-member`.
+The simulator found the wait for a member that never returns with seed 53001029, which is now `regressions/revived-device-waits-for-a-destroyed-member`.
 
 ## Removals by the user's own lost device
 
@@ -37,5 +37,5 @@ The simulator found the wait for a member that never returns with seed 53001029,
 
 **Tests.** `removal_by_a_lost_phone_binds_…` and `revived_device_returns_…` in `mishaps/revived_devices.rs`. Three tests that need a removal which the device cannot open now have another admin make it; their assertions are the same.
 
-**Still open.** An independent tester (a model) of this fix showed the leak for a removal that is saved after that sync, and for an offline reset (`membership/recovered_device_misses_its_lost_phones_removal`).
-The device has erased the inbox's secret by then, or lacks the entry. No further fix was tried.
+**Later.** An independent tester (a model) of this fix showed the leak for a removal that is saved after that sync, and for an offline reset (`membership/recovered_device_misses_its_lost_phones_removal`).
+The device has erased the inbox's secret by then, or lacks the entry. [Author proofs](../author-proofs.md) have closed both: the removal blocks the device until its signer has a final cutoff.

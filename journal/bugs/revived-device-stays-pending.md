@@ -17,4 +17,15 @@ Rank 1. Status: fixed, unless the device that can open the exclusion is gone.
 
 **Tests.** The last three of `mishaps/revived_devices.rs`, and the scenarios of these seeds in `regressions`.
 
-Seed 2056000464 shows the [wait that remains](revived-device-acts-on-its-old-view.md) while no other member connects. It is in `open-violations`.
+## After author proofs
+
+[Author proofs](../author-proofs.md) tell whether an unopened key hides an exclusion, and whether a member wrote it. They fixed none of four stored scenarios by themselves.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 2056000464, 53001029 | The device had opened every key, but only another member could admit it, and all were gone. | It carries its own reset once it is synced with relays and holds no authenticated key that it cannot open. |
+| 3074100669 | The only member's device held a key of an offline copy, with only a cutoff under it. | A sole member waits only for a key that hides an exclusion. |
+| 95001754 | A member had admitted the device, which held a key of a copy that never uploads. | After another device's admission, only a key that hides an exclusion counts. |
+
+I first let every key without a hidden exclusion pass. A device that has carried its own reset would then ratify without the additions that it cannot open, and drop their users.
+So it still waits in that case, for a member or for the sibling that has those keys. All four passed with 6 seeds each, and the last with 56, under the checker that allowed no draft to stay queued.

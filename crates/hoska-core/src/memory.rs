@@ -17,6 +17,7 @@ use lru::LruCache;
 use crate::Environment;
 use crate::events::repair::AnswerLog;
 use crate::groups::keyring::KeyAccess;
+use crate::groups::merge_schedule::MergeSchedule;
 use crate::groups::revocation_order::RevocationOrder;
 use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
@@ -42,6 +43,7 @@ pub struct Memory {
     /// Groups that lack no revocation that this device knows from elsewhere.
     pub groups_with_current_logs: BTreeSet<Topic>,
     pub revocation_order: RevocationOrder,
+    pub merge_schedule: MergeSchedule,
     /// Other users' devices that were sent the current version of the user's log, by group.
     pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
@@ -122,6 +124,7 @@ impl Memory {
             key_accesses: LruCache::new(CACHED_KEY_COUNT),
             groups_with_current_logs: BTreeSet::new(),
             revocation_order: RevocationOrder::default(),
+            merge_schedule: MergeSchedule::default(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             last_work_topic: None,

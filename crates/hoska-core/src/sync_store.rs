@@ -306,7 +306,12 @@ impl SyncStore for Engine {
         let is_caught_up =
             |_: &Duration| self.memory.synced_topics.contains(&self.memory.get_inbox());
         let confirmation_delay = self.memory.confirmation_delay.filter(is_caught_up);
-        let delays = [self.memory.request_delay, self.memory.rotation_delay, confirmation_delay];
+        let delays = [
+            self.memory.request_delay,
+            self.memory.rotation_delay,
+            self.memory.merge_schedule.get_delay(),
+            confirmation_delay,
+        ];
         delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))
     }
 

@@ -38,6 +38,12 @@ impl Device {
         Ok(self.0.close_group(group_id).await?)
     }
 
+    /// Lets members send although they cannot open `keys`, which are the group's `unopened_keys`. A
+    /// removal may be under one, and its target can then read new messages.
+    async fn dismiss_keys(&self, group_id: GroupId, keys: Vec<EventId>) -> Result<(), HoskaError> {
+        Ok(self.0.dismiss_keys(group_id, keys).await?)
+    }
+
     /// Leaves a group. Its last admin must promote a `successor` or `close` it. With `recovery_key`,
     /// a creator's leave cannot be undone.
     #[uniffi::method(default(successor = None, close = false, recovery_key = None))]

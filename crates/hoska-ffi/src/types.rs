@@ -117,6 +117,7 @@ struct GroupDetails {
     queued_rename: Option<QueuedRename>,
     unsynced_sealing: UnsyncedSealing,
     blocked_by: Vec<UserId>,
+    unopened_keys: Vec<EventId>,
 }
 
 #[uniffi::remote(Record)]

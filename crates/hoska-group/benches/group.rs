@@ -1,6 +1,6 @@
 //! Times messages and control events on one core, in a group of 250 users with 690 devices.
 //!
-//! `cargo bench -p hoska-group -- [messages|history|revocations]`. Every run checks its results.
+//! `cargo bench -p hoska-group -- [messages|history|revocations|branches]`. Every run checks its results.
 
 use crate::KeyOptions;
 use std::error::Error;
@@ -216,6 +216,31 @@ fn measure_revocations(users: &[User], rng: &mut StdRng) -> Result<()> {
     })
 }
 
+/// Times a change, and what a device evaluates after it, beside `branch_count` unmerged branches. Half
+/// of them add a user, and the others remove one.
+fn measure_branches(users: &[User], branch_count: usize, rng: &mut StdRng) -> Result<()> {
+    let creator = users[0].iter_devices().next().ok_or("user has no device")?;
+    let observer = users[1].iter_devices().next().ok_or("user has no device")?;
+    let contacts: Vec<_> = users[1..].iter().map(|user| user.contact.clone()).collect();
+    let (mut history, _) = History::create(creator, &contacts, rng)?;
+    let (start, mut branches) = (history.group.clone(), Vec::new());
+    for index in 0..branch_count + RUN_COUNT {
+        branches.push(match index % 2 {
+            0 => start.remove_unsynced(creator, contacts[index + 1].log.user_id(), rng)?,
+            _ => start.grant(creator, &[User::generate(3, rng)?.contact], Role::Member, rng)?,
+        });
+    }
+    let mut apply_branch = || {
+        history.append(branches.pop().ok_or("no branch is left")?)?;
+        let unaware_count = history.group.list_unaware_devices().len();
+        Ok((history.group.find_merge_duty(observer).is_some(), unaware_count))
+    };
+    (0..branch_count).try_for_each(|_| apply_branch().map(drop))?;
+    let name = format!("apply a change beside {branch_count} branches");
+    assert_eq!(report(&name, 1, apply_branch)?, (true, 0));
+    Ok(())
+}
+
 /// Returns `None` except on Linux.
 fn read_resident_kib() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
@@ -239,6 +264,9 @@ fn main() -> Result<()> {
     }
     if is_selected("revocations") {
         measure_revocations(&users, &mut rng)?;
+    }
+    if is_selected("branches") {
+        [10, 100].into_iter().try_for_each(|count| measure_branches(&users, count, &mut rng))?;
     }
     Ok(())
 }

@@ -31,6 +31,24 @@ impl IndexSet {
         Self::from_ranges(self.0.iter().flat_map(split).collect())
     }
 
+    /// Returns the indices that `other` does not contain.
+    pub(crate) fn subtract(&self, other: &Self) -> Self {
+        let mut ranges = Vec::new();
+        for &(mut start, end) in &self.0 {
+            let first = other.0.partition_point(|&(_, other_end)| other_end <= start);
+            for &(other_start, other_end) in other.0[first..].iter().take_while(|it| it.0 < end) {
+                ranges.push((start, other_start));
+                start = other_end;
+            }
+            ranges.push((start, end));
+        }
+        Self::from_ranges(ranges)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn contains(&self, index: usize) -> bool {
         let position = self.0.partition_point(|&(_, end)| end as usize <= index);
         self.0.get(position).is_some_and(|&(start, _)| start as usize <= index)
@@ -51,6 +69,14 @@ impl IndexSet {
             is_contiguous
         });
         Self(ranges.into())
+    }
+}
+
+impl FromIterator<usize> for IndexSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(indices: I) -> Self {
+        Self::from_ranges(
+            indices.into_iter().map(|index| (index as u32, index as u32 + 1)).collect(),
+        )
     }
 }
 
@@ -76,6 +102,7 @@ mod tests {
                 (IndexSet::from_union([&build(&left), &build(&right)]), &left | &right);
             assert_eq!(union, build(&expected));
             assert_eq!(union.without_index(9), build(&(&expected - &BTreeSet::from([9]))));
+            assert_eq!(build(&left).subtract(&build(&right)), IndexSet::from_iter(&left - &right));
             assert!(union.iter().eq(expected.iter().copied()));
             assert!((0..25).all(|index| union.contains(index) == expected.contains(&index)));
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceId, GroupId, SealingBlocker, Sequence, UnsyncedSealing, UserId};
+use super::{DeviceId, EventId, GroupId, SealingBlocker, Sequence, UnsyncedSealing, UserId};
 
 /// What a member may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +192,9 @@ pub struct GroupDetails {
     /// The members because of whose notice or event this device shows `dropped` or `needs_upgrade`,
     /// by ascending ID. If that is false, removing them ends it.
     pub blocked_by: Vec<UserId>,
+    /// The keys that cause the blocker `unopened_key`, by ascending ID. An admin can dismiss them.
+    #[serde(default)]
+    pub unopened_keys: Vec<EventId>,
 }
 
 /// A user who has lost its membership without being removed by anyone entitled to.

@@ -55,7 +55,8 @@ impl BlockerKind {
             }
             Self::UnopenedKey => {
                 "someone has left or was removed, and this device cannot tell who until an earlier \
-                 or former member connects; if none will, start a successor group"
+                 or former member connects; if none will, an admin can dismiss the key or start a \
+                 successor group"
             }
             Self::RevertedExclusion => {
                 "the group's creator was removed, and is back although nobody has added it; it \

@@ -70,6 +70,7 @@ impl AnswerLog {
 impl Transaction<'_> {
     pub fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         self.poll_unconfirmed_grants(elapsed)?;
+        self.poll_merges(elapsed)?;
         let mut batches = BTreeMap::<_, Vec<EventId>>::new();
         let mut returning_epochs = BTreeMap::new();
         for root in self.gate.poll_roots(elapsed)? {

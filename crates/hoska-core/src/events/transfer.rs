@@ -211,6 +211,7 @@ impl Transaction<'_> {
     }
 
     fn run_export_step(&mut self, topic: Topic) -> Result<(), Error> {
+        self.expedite_merge(topic)?;
         self.run_group_work_step(topic, Timing::Immediate)?;
         if !self.memory.groups_with_work.contains(&topic) && !self.has_outbox_entries(topic)? {
             self.memory.groups_awaited_by_export.remove(&topic);

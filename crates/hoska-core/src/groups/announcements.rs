@@ -1,14 +1,14 @@
-//! Exclusions that a concurrently admitted device cannot open, and grants that no lookup has checked.
+//! Grants that no lookup has checked, and exclusions under keys of earlier releases, which have no author
+//! proof.
 //! See `journal/bugs/newer-member-misses-a-stale-exclusion.md`.
 
 use std::collections::BTreeSet;
 
 use hoska_gate::State;
-use hoska_group::{
-    Announcement, AnnouncementKind, Author, ControlEvent, DeviceId, Group, UserId, UserLog, View,
-};
+use hoska_group::{Announcement, AnnouncementKind, Author, DeviceId, Group, UserId, UserLog};
 use hoska_wire::{Envelope, EventId, Topic};
 
+use super::unopened_events::BlockingEvent;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
@@ -20,52 +20,26 @@ const REVOCATION: u8 = AnnouncementKind::Revocation as u8;
 const UNCHECKED_GRANT: u8 = AnnouncementKind::UncheckedGrant as u8;
 
 /// A row of `announcements`.
-pub struct StoredAnnouncement {
-    pub id: EventId,
+struct StoredAnnouncement {
+    id: EventId,
     kind: u8,
     /// The sending device, and the user of the announced log.
-    pub sender: Author,
-    pub notice_id: EventId,
+    sender: Author,
+    notice_id: EventId,
 }
 
 impl Transaction<'_> {
-    /// Announces and tracks the control events `ids`, which this device has just authored on
-    /// `previous_view`. With `needs_sync`, the announcements wait for a sync like the events.
-    pub fn announce_events(
-        &mut self,
-        group: &Group,
-        ids: &[EventId],
-        previous_view: &View,
-        needs_sync: bool,
-    ) -> Result<(), Error> {
-        let (signer, mut announcements) = (self.get_signer()?, Vec::new());
-        for &id in ids {
-            if let Some(envelope) = self.find_envelope(id)?
-                && let Some(key) = group.get_control_key(envelope.header().key_id().unwrap_or(id))
-                && let Ok(event) = ControlEvent::open(&envelope, key)
-            {
-                let local = signer.as_local();
-                announcements.extend(group.list_announcements(local, &event, previous_view));
-                self.track_additions(group.id(), &event, previous_view)?;
-            }
-        }
-        if announcements.is_empty() {
-            return Ok(());
-        }
-        announcements
-            .into_iter()
-            .try_for_each(|it| self.send_announcement(group, it, needs_sync))?;
-        // The events move behind their announcements, because the connection can end at any time.
-        ids.iter().try_for_each(|&id| self.resume_uploads(id))
-    }
-
     /// Announces that the grant `id` of this device is unchecked, unless it has done so.
     pub fn announce_unchecked_grant(&mut self, group: &Group, id: EventId) -> Result<(), Error> {
         if self.list_announced_grants(group)?.contains(&id) {
             return Ok(());
         }
         let (signer, kind) = (self.get_signer()?, AnnouncementKind::UncheckedGrant);
-        self.send_announcement(group, Announcement::new(signer.as_local(), id, kind), false)
+        let (body, rng) =
+            (Announcement::new(signer.as_local(), id, kind), &mut self.memory.environment.rng);
+        let notice = group.seal_announcement(&signer.secrets, body, rng)?;
+        self.submit_notice(&notice)?;
+        self.read_announcement(group, &notice)
     }
 
     /// Stores the announcement in the notice `envelope` of `group`. It can arrive before its event.
@@ -105,21 +79,19 @@ impl Transaction<'_> {
         Ok(self.gate.execute(delete, (topic.0, id.0, UNCHECKED_GRANT)).map(drop)?)
     }
 
-    /// Takes the logs from the announcements of unopened keys, and looks up the users of unchecked
-    /// grants. Both bind what this device seals next.
-    pub(crate) fn apply_announcements(&mut self, group: &Group) -> Result<(), Error> {
+    /// Lists the verified logs in the announcements of unopened keys that `group` lacks.
+    pub(super) fn list_announced_logs(&mut self, group: &Group) -> Result<Vec<UserLog>, Error> {
+        let mut logs = Vec::new();
         for StoredAnnouncement { notice_id, .. } in self.list_unopened_announcements(group.id())? {
-            if let Some(log) = self.find_announced_log(group, notice_id)?
-                && group.lacks_log_entries(&log)
-                && log.verify().is_ok()
-                && !log.is_unsupported()
-            {
-                match log.user_id() == self.get_user_id()? {
-                    true => self.merge_own_log(&log)?,
-                    false => self.record_log(&log)?,
-                }
-            }
+            logs.extend(self.find_announced_log(group, notice_id)?.filter(|log| {
+                group.lacks_log_entries(log) && log.verify().is_ok() && !log.is_unsupported()
+            }));
         }
+        Ok(logs)
+    }
+
+    /// Looks up the users of unchecked grants, which binds what this device seals next.
+    pub(crate) fn apply_announcements(&mut self, group: &Group) -> Result<(), Error> {
         for StoredAnnouncement { id, kind, sender, .. } in self.list_announcements(group.id())? {
             if kind == UNCHECKED_GRANT && group.is_authored_by(id, sender.device) {
                 let update = "UPDATE announcements SET is_handled = 1 WHERE topic = ? AND id = ?";
@@ -140,45 +112,44 @@ impl Transaction<'_> {
         Ok(envelope.and_then(|it| group.open_announcement(&it)).map(|(_, body)| body.log))
     }
 
-    /// Lists the members whose announcements block this device.
-    pub(crate) fn list_announcing_users(&mut self, topic: Topic) -> Result<Vec<UserId>, Error> {
-        let mut users = BTreeSet::new();
-        for announcement in self.list_blocking_announcements(topic)? {
-            users.extend(self.find_live_sender(topic, &announcement)?);
-        }
-        Ok(users.into_iter().collect())
-    }
-
     /// Lists the members' announcements of exclusions that this device cannot open. The word of any other
     /// device counts beside a member's announcement of an unknown admin, or of a revocation by the user
     /// of that device. Both are listed then.
     pub fn list_blocking_announcements(
         &mut self,
         topic: Topic,
-    ) -> Result<Vec<StoredAnnouncement>, Error> {
+    ) -> Result<Vec<BlockingEvent>, Error> {
         let [mut blocking, mut supporting, mut unverified] = [const { Vec::new() }; 3];
         for announcement in self.list_unopened_announcements(topic)? {
-            match (announcement.kind, self.find_live_sender(topic, &announcement)?.is_some()) {
-                (EXCLUSION, true) => blocking.push(announcement),
-                (EXCLUSION, false) => unverified.push(announcement),
-                (_, true) => supporting.push(announcement),
+            let live_sender = self.find_live_sender(topic, &announcement)?;
+            let StoredAnnouncement { id: key_id, kind, sender, notice_id: id } = announcement;
+            let signer = live_sender.unwrap_or(sender);
+            let entry = (
+                kind,
+                sender.user,
+                BlockingEvent { id, key_id, signer, is_cause: live_sender.is_some() },
+            );
+            match (kind, live_sender.is_some()) {
+                (EXCLUSION, true) => blocking.push(entry),
+                (EXCLUSION, false) => unverified.push(entry),
+                (_, true) => supporting.push(entry),
                 (_, false) => {}
             }
         }
-        let users = BTreeSet::from_iter(unverified.iter().map(|it| it.sender.user));
-        supporting.retain(|it| it.kind == PROMOTION || users.contains(&it.sender.user));
+        let users = BTreeSet::from_iter(unverified.iter().map(|(_, user, _)| *user));
+        supporting.retain(|(kind, user, _)| *kind == PROMOTION || users.contains(user));
         if !supporting.is_empty() && !unverified.is_empty() {
             blocking.extend(supporting.into_iter().chain(unverified));
         }
-        Ok(blocking)
+        Ok(blocking.into_iter().map(|(_, _, event)| event).collect())
     }
 
-    /// Returns the user of the device that has sent `announcement`, if that device is live.
+    /// Returns the device that has sent `announcement`, if it is live.
     fn find_live_sender(
         &mut self,
         topic: Topic,
         announcement: &StoredAnnouncement,
-    ) -> Result<Option<UserId>, Error> {
+    ) -> Result<Option<Author>, Error> {
         let mut sender = announcement.sender;
         // Any member can carry a user's revocation.
         if announcement.kind == REVOCATION {
@@ -186,7 +157,7 @@ impl Transaction<'_> {
             let mut authors = group.get_current_view().iter_roster().map(|entry| entry.author);
             sender = authors.find(|author| author.device == sender.device).unwrap_or(sender);
         }
-        Ok((!self.is_excluded(topic, sender)?).then_some(sender.user))
+        Ok((!self.is_excluded(topic, sender)?).then_some(sender))
     }
 
     /// Lists the applied grants that their authors have announced as unchecked.
@@ -197,19 +168,6 @@ impl Transaction<'_> {
         })?;
         let rows = rows.into_iter().filter(|&(id, device)| group.is_authored_by(id, device));
         Ok(rows.map(|(id, _)| id).collect())
-    }
-
-    fn send_announcement(
-        &mut self,
-        group: &Group,
-        body: Announcement,
-        needs_sync: bool,
-    ) -> Result<(), Error> {
-        let memory = &mut *self.memory;
-        let notice = group.seal_announcement(&memory.secrets, body, &mut memory.environment.rng)?;
-        self.queue_authored_event(&notice, needs_sync)?;
-        self.store_own_notice(&notice)?;
-        self.read_announcement(group, &notice)
     }
 
     /// Lists the announcements of the keys that have arrived and that this device cannot open. One
@@ -225,7 +183,12 @@ impl Transaction<'_> {
         let key_ids = BTreeSet::from_iter(
             self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?,
         );
-        for announcement in announcements.into_iter().filter(|it| it.kind != UNCHECKED_GRANT) {
+        let dismissed_keys =
+            self.find_group(topic)?.map(|it| it.collect_dismissed_keys()).unwrap_or_default();
+        let is_counted = |it: &StoredAnnouncement| {
+            it.kind != UNCHECKED_GRANT && !dismissed_keys.contains(&it.id)
+        };
+        for announcement in announcements.into_iter().filter(is_counted) {
             if key_ids.contains(&announcement.id)
                 || (self.gate.get_state(announcement.id)? == Some(State::Expired)
                     && self.find_verified_secret(announcement.id)?.is_none())

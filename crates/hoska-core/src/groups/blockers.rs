@@ -2,7 +2,7 @@
 //!
 //! Only the word of a live device counts, so removing a member that lies ends the block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_group::{Author, ControlKey, DeviceId, DeviceKeys, UserId, authenticate_unsupported};
 use hoska_wire::{Envelope, EventId, Topic};
@@ -55,9 +55,11 @@ impl Transaction<'_> {
             .map(|(_, user)| (BlockerKind::Dropped, user, None));
         let mut blockers = Vec::from_iter(reported);
         blockers.extend(self.list_stored_blockers(topic)?);
-        let users = self.list_announcing_users(topic)?;
-        if !users.is_empty() && self.is_live_in(topic)? {
-            blockers.extend(users.into_iter().map(|user| (BlockerKind::UnopenedKey, user, None)));
+        let events = self.list_blocking_events(topic)?.into_iter();
+        let signers = BTreeSet::from_iter(events.filter(|it| it.is_cause).map(|it| it.signer));
+        if !signers.is_empty() && self.is_live_in(topic)? {
+            let describe = |it: Author| (BlockerKind::UnopenedKey, it.user, Some(it.device));
+            blockers.extend(signers.into_iter().map(describe));
         }
         Ok(blockers)
     }

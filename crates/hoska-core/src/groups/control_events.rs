@@ -6,6 +6,7 @@ use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
+use super::unopened_events;
 use crate::events::records::Annotation;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
@@ -23,7 +24,8 @@ impl Transaction<'_> {
             let condition =
                 Condition { id: envelope.id(), condition_kind: ConditionKind::CONTROL_KEY };
             self.recheck_reactivation(envelope.topic())?;
-            return Ok(self.gate.hold(candidate, condition)?);
+            self.gate.hold(candidate, condition)?;
+            return self.record_unopened_event(envelope);
         };
         let event = match ControlEvent::open(envelope, &control_key) {
             Ok(event) => event,
@@ -38,7 +40,7 @@ impl Transaction<'_> {
         self.add_held_keys(envelope.topic(), &event)?;
         match self.gate.check(candidate, envelope.header().iter_dependencies())? {
             Some(ready) => self.apply_control(ready, envelope, &event, control_key),
-            None => Ok(()),
+            None => self.record_unopened_event(envelope),
         }
     }
 
@@ -49,7 +51,7 @@ impl Transaction<'_> {
         key_id: EventId,
     ) -> Result<(), Error> {
         let Some(ready) = self.gate.check(candidate, envelope.header().iter_dependencies())? else {
-            return Ok(());
+            return self.record_unopened_event(envelope);
         };
         let group = self.find_group(envelope.topic())?;
         let Some(control_key) = group.and_then(|group| group.get_control_key(key_id).cloned())
@@ -69,6 +71,7 @@ impl Transaction<'_> {
         envelope: &Envelope,
         control_key: &ControlKey,
     ) -> Result<(), Error> {
+        self.forget_unopened_event(envelope.topic(), envelope.id())?;
         self.record_unsupported(envelope, control_key)?;
         self.hold_for_upgrade(ready.into())
     }
@@ -104,6 +107,7 @@ impl Transaction<'_> {
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
         self.clear_blockers(topic, id)?;
+        self.forget_unopened_event(topic, id)?;
         if self.is_pending_in(topic)? {
             self.recheck_reactivation(topic)?;
         }
@@ -129,10 +133,15 @@ impl Transaction<'_> {
         event: &ControlEvent,
     ) -> Result<Result<(), Rejection>, Error> {
         let Some(mut group) = self.find_group(topic)? else {
-            return Ok(Group::from_create(event).map(|group| {
-                self.memory.groups.put(topic, Arc::new(group));
-                self.changed_groups.insert(topic);
-            }));
+            let group = match Group::from_create(event) {
+                Ok(group) => group,
+                Err(rejection) => return Ok(Err(rejection)),
+            };
+            let key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
+            unopened_events::record_held_events(&self.gate, &group, key_ids)?;
+            self.memory.groups.put(topic, Arc::new(group));
+            self.changed_groups.insert(topic);
+            return Ok(Ok(()));
         };
         // With the cache's reference gone, the group changes in place instead of being copied.
         self.memory.groups.pop(&topic);
@@ -149,9 +158,15 @@ impl Transaction<'_> {
         Ok(verdict)
     }
 
+    fn forget_unopened_event(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
+        self.changed_groups.extend(unopened_events::delete_event(&self.gate, id)?.then_some(topic));
+        Ok(())
+    }
+
     fn reject_control(&mut self, candidate: Candidate, rejection: Rejection) -> Result<(), Error> {
         self.close_invitations(candidate.event().id)?;
         self.clear_blockers(candidate.event().topic, candidate.event().id)?;
+        self.forget_unopened_event(candidate.event().topic, candidate.event().id)?;
         Ok(self.gate.reject(candidate, &rejection.to_string())?)
     }
 

@@ -1,63 +1,78 @@
-//! Requests by notice for announced keys. A broadcast reaches only connected members, and every holder
+//! Requests by notice for blocking keys. A broadcast reaches only connected members, and every holder
 //! of such a key may have left. See `journal/bugs/newer-member-misses-a-stale-exclusion.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hoska_gate::State;
 use hoska_group::{
     DeviceId, Group, LinkedDevice, MAX_REQUESTED_IDS, Notice, ReceivedNotice, SharedKey,
     SyncProgress, UserId, UserLog, open_notice,
 };
 use hoska_wire::{EventId, Topic};
 
+use super::unopened_events;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
 /// A device with relays sends notices after this many unanswered broadcasts.
 pub const BROADCAST_ATTEMPT_COUNT: u32 = 4;
+/// Separates these rows of `notified_devices` from those of other notices about the same key.
+const REQUEST_ID_CONTEXT: &str = "hoska v1 key request id";
 const MAX_RECIPIENT_COUNT: usize = 24;
 /// Anyone can send a request, so only the newest requested keys are kept.
 const MAX_STORED_KEY_COUNT: usize = 4096;
 
 impl Transaction<'_> {
-    /// Returns true if `topic` has an outbox, or a request for an announced key that this device lacks
+    /// Returns true if `topic` has an outbox or a review, or a request for a key that this device lacks
     /// too. A holder that has left answers no user who joined after that.
-    pub fn needs_announced_keys(&self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM key_requests WHERE topic = ?1
-                     AND key_id IN (SELECT id FROM announcements WHERE topic = ?1)";
-        Ok(self.has_outbox_entries(topic)? || self.gate.has_row(query, [topic.0])?)
+    pub fn needs_announced_keys(&mut self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT DISTINCT key_id FROM key_requests WHERE topic = ?";
+        let requested_ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
+        let key_ids = self.list_blocking_keys(topic)?;
+        Ok(self.has_outbox_entries(topic)?
+            || (!key_ids.is_empty() && self.has_review(topic)?)
+            || requested_ids.iter().any(|id| key_ids.binary_search(id).is_ok()))
     }
 
-    /// Requests the announced keys that block `topic`, once from each likely holder.
+    /// Requests the keys that block `topic`, once from each likely holder.
     pub(crate) fn request_announced_keys(&mut self, topic: Topic) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
-        let (mut announcements, mut logs) = (Vec::new(), Vec::new());
-        for announcement in self.list_blocking_announcements(topic)? {
+        let (mut due_ids, mut logs) = (BTreeSet::new(), Vec::new());
+        let mut events = self.list_blocking_events(topic)?;
+        events.sort_by_key(|event| !event.is_cause);
+        for event in events {
             let request_count = self.gate.query_optional(
                 "SELECT request_count FROM gate_conditions WHERE id = ? AND facet = ?",
-                (announcement.id.0, ConditionKind::CONTROL_KEY),
+                (event.key_id.0, ConditionKind::CONTROL_KEY),
                 |row| row.get::<_, u32>(0),
             )?;
-            if announcements.len() < MAX_REQUESTED_IDS
-                && (!has_relays || request_count.is_none_or(|it| it >= BROADCAST_ATTEMPT_COUNT))
-            {
-                let log = self.find_announced_log(&group, announcement.notice_id)?;
-                logs.extend(log.filter(|log| log.verify().is_ok()));
-                logs.extend(group.get_user_log(announcement.sender.user));
-                announcements.push(announcement);
+            // Without that condition, the key has expired, or it is open and waits for a dependency.
+            let is_due = match request_count {
+                Some(count) => !has_relays || count >= BROADCAST_ATTEMPT_COUNT,
+                None => self.gate.get_state(event.key_id)? == Some(State::Expired),
+            };
+            if is_due && due_ids.len() < MAX_REQUESTED_IDS {
+                logs.extend(unopened_events::list_proof_logs(&self.gate, event.id)?);
+                logs.extend(
+                    self.find_announced_log(&group, event.id)?.filter(|log| log.verify().is_ok()),
+                );
+                logs.extend(group.get_user_log(event.signer.user));
+                due_ids.insert(event.key_id);
             }
         }
-        if announcements.is_empty() {
+        if due_ids.is_empty() {
             return Ok(());
         }
         let own_log = &self.get_signer()?.contact.log;
         let log = own_log.to_link_past(self.memory.secrets.id()).unwrap_or_else(|| own_log.clone());
         for device in self.list_likely_holders(&group, logs)? {
             let mut key_ids = Vec::new();
-            for announcement in &announcements {
+            for &key_id in &due_ids {
+                let request_id = blake3::derive_key(REQUEST_ID_CONTEXT, &key_id.0);
                 let insert = "INSERT OR IGNORE INTO notified_devices VALUES (?, ?)";
-                if self.gate.execute(insert, (device.id.0, announcement.notice_id.0))? > 0 {
-                    key_ids.push(announcement.id);
+                if self.gate.execute(insert, (device.id.0, request_id))? > 0 {
+                    key_ids.push(key_id);
                 }
             }
             if !key_ids.is_empty() {
@@ -70,15 +85,15 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Lists the live devices of `announcer_logs`, then of the latest former members, then of members.
+    /// Lists the live devices of `signer_logs`, then of the latest former members, then of members.
     fn list_likely_holders(
         &self,
         group: &Group,
-        announcer_logs: Vec<UserLog>,
+        signer_logs: Vec<UserLog>,
     ) -> Result<Vec<LinkedDevice>, Error> {
         let (mut ids, mut devices) = (BTreeSet::from([self.memory.secrets.id()]), Vec::new());
         let users = group.list_users_by_last_removal().into_iter();
-        for log in announcer_logs.into_iter().chain(users.filter_map(|it| group.get_user_log(it))) {
+        for log in signer_logs.into_iter().chain(users.filter_map(|it| group.get_user_log(it))) {
             let known_log = self.find_known_log(log.user_id())?;
             let log = known_log.map(|known| log.to_union(&known)).unwrap_or(log);
             devices.extend(log.iter_live_devices().filter(|device| ids.insert(device.id)));

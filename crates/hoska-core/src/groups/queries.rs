@@ -120,6 +120,7 @@ impl Engine {
                 queued_changes: transaction.describe_queued_changes(group_id)?,
                 queued_rename: transaction.describe_queued_rename(group_id)?,
                 blocked_by: blocked_by.into_iter().collect(),
+                unopened_keys: transaction.list_blocking_keys(group_id)?,
             })
         })
     }

@@ -1,10 +1,11 @@
 //! A device that a reset reactivates has missed every key since its exclusion, so its view can have
-//! members who were removed since. It stays pending until another device of the group has admitted
-//! it again.
+//! members who were removed since. It stays pending until another device has admitted it again, or
+//! until relays have shown that it can open everything.
 
 use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
 use hoska_wire::{EventId, Topic, codec};
 
+use super::unopened_events;
 use crate::events::damage::parse_intact;
 use crate::rows::query_decoded;
 use crate::transaction::{ConditionKind, Transaction};
@@ -48,9 +49,13 @@ impl Transaction<'_> {
         let query = "SELECT log FROM excluding_logs";
         for bytes in self.gate.query_all(query, [], |row| row.get::<_, Vec<u8>>(0))? {
             let log: UserLog = decode(&bytes)?;
-            // This device, or a member whose removal it cannot open, may have carried the reset.
+            // The admitting key may be that of a member whose removal this device cannot open. A key of
+            // its own shows nothing, and its decisions would omit the additions that it cannot open.
             if group.lacks_exclusion(own, &log)
-                && (generation <= log.generation() || !self.list_unopened_keys(group)?.is_empty())
+                && (generation <= log.generation()
+                    || self.may_lack_exclusion(group)?
+                    || (!group.is_admitted_by_other_device(own)
+                        && unopened_events::has_guaranteed_key(&self.gate, group.id())?))
             {
                 return Ok(true);
             }
@@ -58,23 +63,50 @@ impl Transaction<'_> {
         Ok(false)
     }
 
-    /// Returns true if `own` was in `group`, has opened every key since its exclusion, and finds no other
-    /// member who could admit it.
-    pub(crate) fn can_readmit_itself(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
-        let generation = self.get_signer()?.contact.log.generation();
-        Ok(matches!(&group.get_current_view().members[..], [member]
-                if member.user == own.user && member.log.generation() < generation)
-            && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device)
-            && self.list_unopened_keys(group)?.is_empty())
+    /// Returns true if a reset has reactivated `own`, no other member could admit it, and no unopened key
+    /// hides an exclusion.
+    pub(crate) fn is_sole_member_reactivated(
+        &mut self,
+        group: &Group,
+        own: Author,
+    ) -> Result<bool, Error> {
+        Ok(group.get_current_view().members.len() == 1
+            && self.lacks_reactivation(group, own)?
+            && !self.may_lack_exclusion(group)?)
     }
 
-    /// Lists the keys that the device holds and cannot open, other than damaged copies of
-    /// applied ones. Only the holder of a control key can reproduce its commitment or its ciphertext in
-    /// a valid event, so nobody can make another key count as such a copy.
-    pub fn list_unopened_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
+    /// Returns true if this device is pending and holds no key that it cannot open. Its view is then
+    /// current once it is synced with relays, so it can carry its own reset.
+    pub(crate) fn can_readmit_itself(&mut self, group: &Group) -> Result<bool, Error> {
+        let Some(own) = self.get_author() else { return Ok(false) };
+        Ok(self.is_pending_in(group.id())?
+            && self.lacks_reactivation(group, own)?
+            && !self.may_lack_exclusion(group)?
+            && !unopened_events::has_guaranteed_key(&self.gate, group.id())?)
+    }
+
+    /// Returns true if `group` has had `own`, has its user as a member, and lacks that user's last reset.
+    fn lacks_reactivation(&mut self, group: &Group, own: Author) -> Result<bool, Error> {
+        let generation = self.get_signer()?.contact.log.generation();
+        let member = group.get_current_view().find_member(own.user);
+        Ok(member.is_some_and(|member| member.log.generation() < generation)
+            && group.list_linked_devices(own.user).iter().any(|device| device.id == own.device))
+    }
+
+    fn may_lack_exclusion(&mut self, group: &Group) -> Result<bool, Error> {
+        Ok(!self.list_blocking_events(group.id())?.is_empty()
+            || !self.list_unsigned_keys(group)?.is_empty())
+    }
+
+    /// Lists the keys without an author proof that the device holds and cannot open. Any of them may
+    /// hide a removal, except a damaged copy of an applied one. Only the holder of a control key can
+    /// reproduce its commitment or its ciphertext in a valid event, so no other key counts as a copy.
+    pub fn list_unsigned_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
         let mut unopened = Vec::new();
         for id in self.gate.list_condition_kind_roots(group.id(), ConditionKind::CONTROL_KEY)? {
-            unopened.push((id, self.find_key_digests(id)?));
+            if self.find_envelope(id)?.is_none_or(|key| !key.header().has_proof()) {
+                unopened.push((id, self.find_key_digests(id)?));
+            }
         }
         for id in group.list_keys().into_iter().rev() {
             if unopened.is_empty() {

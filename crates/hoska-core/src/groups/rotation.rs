@@ -1,6 +1,7 @@
 //! Replaces a key whose message count is high, or whose group lacks a link or a revocation.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hoska_group::{
     Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, SyncProgress, UserId,
@@ -218,16 +219,37 @@ impl Transaction<'_> {
         Ok(false)
     }
 
-    /// Schedules the key that opens a concurrent branch to the devices that this one has admitted.
-    pub fn schedule_merge(&mut self, group: &Group) -> Result<(), Error> {
-        if group.is_merge_due(self.get_signer()?.as_local()) {
-            self.require_rotation(group.id())?;
-            self.memory.groups_with_work.insert(group.id());
-            // A merging key is itself the last key of a branch, so each further change would cause
-            // another. One comparison fetches all of them, and the keys of other devices that merge.
-            if self.gate.execute("DELETE FROM merged_groups WHERE topic = ?", [group.id().0])? > 0 {
-                self.request_fresh_sync(group.id());
+    /// Schedules the key that opens concurrent branches to each other's devices. Returns true if it is due.
+    pub fn schedule_merge(&mut self, group: &Group) -> Result<bool, Error> {
+        let (topic, duty) = (group.id(), group.find_merge_duty(self.get_signer()?.as_local()));
+        let is_due = self.memory.merge_schedule.update(topic, duty.as_ref());
+        if is_due {
+            self.memory.groups_with_work.insert(topic);
+        }
+        duty.map_or(Ok(()), |_| self.require_rotation(topic))?;
+        Ok(is_due)
+    }
+
+    /// Advances the merge timers by `elapsed`. A live connection can lag, so a device whose turn has come
+    /// first compares with relays, which fetches the merging key of an earlier turn.
+    pub fn poll_merges(&mut self, elapsed: Duration) -> Result<(), Error> {
+        for topic in self.memory.merge_schedule.advance(elapsed) {
+            if let Some(group) = self.find_group(topic)?
+                && self.is_live_in(topic)?
+                && self.schedule_merge(&group)?
+            {
+                self.request_fresh_sync(topic);
             }
+        }
+        Ok(())
+    }
+
+    /// Makes a merge of `topic` due now, because a file reaches devices that no other member's key does.
+    pub fn expedite_merge(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.is_live_in(topic)? {
+            let group = self.get_joined_group(topic)?;
+            self.schedule_merge(&group)?;
+            self.memory.merge_schedule.end_timer(topic);
         }
         Ok(())
     }
@@ -249,24 +271,44 @@ impl Transaction<'_> {
              AND (? OR topic NOT IN (SELECT topic FROM reviews WHERE is_local))",
             (topic.0, self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly),
         )?;
-        if !self.is_live_in(topic)? || self.delegate_log_delivery(topic)? {
-            return Ok(());
-        }
-        let group = self.get_joined_group(topic)?;
-        let is_merge_due =
-            group.is_merge_due(self.get_signer()?.as_local()) || group.has_unopened_exclusion();
-        drop(group);
-        if is_merge_due {
-            self.gate.execute("INSERT OR IGNORE INTO merged_groups VALUES (?)", [topic.0])?;
-        }
-        let result = match is_merge_due || self.is_rotation_due(topic)? {
-            true => self.rotate_key(topic, None),
-            false => self.rotate_if_logs_are_missing(topic),
+        let result = match self.is_live_in(topic)? {
+            true => self.rotate_if_due_for_members(topic),
+            false => self.rotate_for_readmission(topic),
         };
         match result {
             // The next send meets the same refusal and reports it.
             Err(error) if error.is_refused_by_rules() => Ok(()),
             result => result,
+        }
+    }
+
+    fn rotate_if_due_for_members(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.delegate_log_delivery(topic)? {
+            return Ok(());
+        }
+        let duty = self.get_joined_group(topic)?.find_merge_duty(self.get_signer()?.as_local());
+        let is_merge_due = self.memory.merge_schedule.update(topic, duty.as_ref());
+        if duty.is_some() && !is_merge_due {
+            self.require_rotation(topic)?;
+        }
+        if is_merge_due {
+            // The devices that the key reaches may have keys that this one lacks.
+            self.gate.resume_requests(topic)?;
+        }
+        match is_merge_due || self.is_rotation_due(topic)? {
+            true => self.rotate_key(topic, None),
+            false => self.rotate_if_logs_are_missing(topic),
+        }
+    }
+
+    fn rotate_for_readmission(&mut self, topic: Topic) -> Result<(), Error> {
+        let group = self.find_group(topic)?;
+        if !group.map_or(Ok(false), |group| self.can_readmit_itself(&group))? {
+            return Ok(());
+        }
+        match self.memory.get_sync_progress(topic) {
+            SyncProgress::FilesOnly => self.require_rotation(topic),
+            _ => self.rotate_key(topic, None),
         }
     }
 

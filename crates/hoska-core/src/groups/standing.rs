@@ -117,10 +117,11 @@ impl Transaction<'_> {
         for log in group.list_encodable_logs(author.user) {
             self.merge_own_log(&log)?;
         }
+        self.evaluate_unopened_events(group)?;
         self.apply_announcements(group)?;
         let stored = self.find_epoch_range(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
-        let is_live = (group.is_live(author) || self.can_readmit_itself(group, author)?)
+        let is_live = (group.is_live(author) || self.is_sole_member_reactivated(group, author)?)
             && self.get_signer()?.contact.log.is_live(author.device)
             && !self.has_stale_view(group, author)?;
         let last_epoch = (!is_live).then(|| {
@@ -163,6 +164,10 @@ impl Transaction<'_> {
                 self.notify_after_exclusion(group)?;
             }
             self.share_keys_with_reactivated_siblings(group)?;
+            if self.can_readmit_itself(group)? {
+                self.require_rotation(topic)?;
+                self.memory.groups_with_work.insert(topic);
+            }
         }
         // A reactivated device can have drafts, which wait for its admission.
         if let Some(cause) = self.find_send_refusal(topic)?
@@ -190,12 +195,11 @@ impl Transaction<'_> {
     }
 
     /// After a grant of an outdated contact, members that lack the revocation seal for its device.
-    /// A device that has it therefore rotates without waiting for a message of its own, and so does one
-    /// that has an exclusion which a concurrent joiner cannot open.
+    /// A device that has it therefore rotates without waiting for a message of its own.
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
-        } else if self.lacks_member_revocation(group)? || group.has_unopened_exclusion() {
+        } else if self.lacks_member_revocation(group)? {
             // The shortest delay is kept, so a rank that each change drew again would approach 0.
             let own = self.get_signer()?.as_local().to_author();
             let rank = group.get_current_view().find_index(own).unwrap_or(0) as u32;

@@ -68,7 +68,7 @@ impl Transaction<'_> {
     }
 
     /// Lets a later recovery or reset of this user open the removal that this device has just authored.
-    /// The reset would exclude this device, so its announcement would not count.
+    /// That device would otherwise wait for another holder of the key.
     pub fn record_own_removal_for_recovery(&mut self, topic: Topic) -> Result<(), Error> {
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
         self.record_in_recovery_inbox(&group, &signer.contact.log)

@@ -110,14 +110,31 @@ impl Transaction<'_> {
     ) -> Result<Vec<Decision>, Error> {
         let (group, distrusted) =
             (self.get_joined_group(topic)?, self.list_rejected_changes(topic)?);
-        let mut decisions = group.list_decisions(self.get_user_id()?, progress, &distrusted);
-        if !decisions.is_empty() {
-            let key_ids = self.list_unopened_keys(&group)?;
-            let keys = self.load_keys(key_ids)?;
-            for user in group.defer_ratifications(&mut decisions, &distrusted, &keys) {
-                self.record_deferred_ratification(topic, user)?;
-            }
+        let user = self.get_user_id()?;
+        let mut decisions = group.list_decisions(user, progress, &distrusted);
+        if decisions.is_empty() {
+            return Ok(decisions);
         }
+        let (mut key_ids, blocking_events) =
+            (self.list_unsigned_keys(&group)?, self.list_blocking_events(topic)?);
+        let mut deferred_users = Vec::new();
+        if progress > SyncProgress::FilesOnly && !blocking_events.is_empty() {
+            // A final cutoff could end the block, and a ratification could omit the hidden removal.
+            let due = std::mem::take(&mut decisions);
+            decisions = group.list_decisions(user, SyncProgress::Control, &distrusted);
+            decisions.retain(|it| blocking_events.iter().all(|event| event.signer.user != it.user));
+            deferred_users
+                .extend(due.iter().filter(|it| !decisions.contains(it)).map(|it| it.user));
+            key_ids.extend(blocking_events.iter().map(|event| event.key_id));
+        }
+        deferred_users.extend(group.defer_ratifications(
+            &mut decisions,
+            &distrusted,
+            &self.load_keys(key_ids)?,
+        ));
+        deferred_users
+            .into_iter()
+            .try_for_each(|user| self.record_deferred_ratification(topic, user))?;
         Ok(decisions)
     }
 

@@ -1,7 +1,7 @@
 //! Tells an admin that a concurrent removal or leave has ended its addition.
 
 use hoska_group::{Action, ControlEvent, Group, UserId, View};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::EventId;
 
 use super::queued_changes::QueuedChange;
 use crate::transaction::Transaction;
@@ -11,19 +11,25 @@ const REMOVED_CONCURRENTLY: &str = "a concurrent removal or leave of the user ha
                                     addition; repeat it if it is still intended";
 
 impl Transaction<'_> {
-    /// Records the users whom this device's `event` adds to `previous_view`.
-    pub fn track_additions(
+    /// Records the users whom the events `ids`, which this device has just authored, add to `previous_view`.
+    pub fn announce_events(
         &mut self,
-        topic: Topic,
-        event: &ControlEvent,
+        group: &Group,
+        ids: &[EventId],
         previous_view: &View,
+        _: bool,
     ) -> Result<(), Error> {
-        for action in event.list_actions() {
-            if let Action::Grant { user, .. } = action
-                && previous_view.find_member(user).is_none()
-            {
-                let row = (topic.0, user.0, event.id().0);
-                self.gate.execute("REPLACE INTO own_additions VALUES (?, ?, ?)", row)?;
+        for &id in ids {
+            let Some(envelope) = self.find_envelope(id)? else { continue };
+            let key = envelope.header().key_id().and_then(|key_id| group.get_control_key(key_id));
+            let event = key.and_then(|key| ControlEvent::open(&envelope, key).ok());
+            for action in event.iter().flat_map(ControlEvent::list_actions) {
+                if let Action::Grant { user, .. } = action
+                    && previous_view.find_member(user).is_none()
+                {
+                    let row = (group.id().0, user.0, id.0);
+                    self.gate.execute("REPLACE INTO own_additions VALUES (?, ?, ?)", row)?;
+                }
             }
         }
         Ok(())

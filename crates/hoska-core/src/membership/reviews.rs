@@ -121,7 +121,10 @@ impl Transaction<'_> {
             return self.end_review(topic);
         }
         self.memory.groups_awaiting_history.insert(topic);
-        if self.memory.get_sync_progress(topic) == SyncProgress::Control {
+        // A blocked device authors no final cutoff, however much it has.
+        let is_blocked = self.find_blocker(topic)? == Some(BlockerKind::UnopenedKey);
+        let progress = self.memory.get_sync_progress(topic);
+        if progress == SyncProgress::Control || (progress == SyncProgress::Messages && is_blocked) {
             self.limit_history_wait(topic)?;
         }
         Ok(())

@@ -25,7 +25,9 @@ pub use self::recovery::look_up_recovered_user;
 use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
 use self::writer::{Command, Reply, Writer};
 use hoska_base::Error;
-use hoska_base::model::{DeviceId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId};
+use hoska_base::model::{
+    DeviceId, EventId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId,
+};
 use hoska_core::Engine;
 use hoska_core::backup::write_backup;
 use hoska_sync::store::LookupOutcomes;
@@ -153,6 +155,11 @@ impl Device {
     /// fails with [`Error::NotSynced`] if neither is known after 12 s.
     pub async fn close_group(&self, group_id: GroupId) -> Result<(), Error> {
         self.call_synced(move |engine| engine.close_group(group_id)).await
+    }
+
+    /// Like [`Engine::dismiss_keys`]. It waits as [`Self::close_group`] does, which may open the keys.
+    pub async fn dismiss_keys(&self, group_id: GroupId, keys: Vec<EventId>) -> Result<(), Error> {
+        self.call_synced(move |engine| engine.dismiss_keys(group_id, &keys)).await
     }
 
     /// Like [`Engine::leave_group`]. A leave that is not queued waits as [`Self::close_group`] does.

@@ -5,14 +5,12 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::Group;
-use crate::control::{ControlEvent, Role};
-use crate::description::Action;
 use crate::error::AuthorError;
 use crate::identity::{DeviceId, DeviceSecrets, LocalDevice, UserLog};
-use crate::membership::View;
 use crate::notice::{Notice, ReceivedNotice, seal_notice_to};
 
 /// Why an event concerns a device that cannot open or check it. The values are stored.
+/// Only earlier releases sent the first three, for keys without an author proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnnouncementKind {
     /// A removal or leave is under the key.
@@ -45,42 +43,6 @@ impl Announcement {
 }
 
 impl Group {
-    /// Lists what `local` announces about its applied `event`, before which it had `previous_view`.
-    pub fn list_announcements(
-        &self,
-        local: LocalDevice,
-        event: &ControlEvent,
-        previous_view: &View,
-    ) -> Vec<Announcement> {
-        let id = event.envelope.header().key_id().unwrap_or(event.id());
-        // Every member can open the first key.
-        if self.get_epoch(id) <= Some(1) {
-            return Vec::new();
-        }
-        let describe = |action| match action {
-            Action::Remove(_) | Action::Leave(_) => {
-                Some(Announcement::new(local, id, AnnouncementKind::Exclusion))
-            }
-            Action::Grant { role: Role::Admin, .. } => {
-                Some(Announcement::new(local, id, AnnouncementKind::Promotion))
-            }
-            Action::UpdateDevices(user) | Action::Grant { user, .. } => {
-                let log = &self.get_current_view().find_member(user)?.log;
-                let mut devices = previous_view.find_member(user)?.log.iter_live_devices();
-                devices.any(|device| !log.is_live(device.id)).then(|| Announcement {
-                    id,
-                    kind: AnnouncementKind::Revocation,
-                    log: self.build_contact("", log).log,
-                })
-            }
-            _ => None,
-        };
-        let mut announcements =
-            Vec::from_iter(event.list_actions().into_iter().filter_map(describe));
-        announcements.dedup();
-        announcements
-    }
-
     /// Seals `announcement` to the group's inbox.
     pub fn seal_announcement(
         &self,

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use super::branches::BranchCache;
 use super::dag::{Dag, NodeIndex};
 use super::{Group, ViewCache};
 use crate::control::{ControlEvent, Operation};
@@ -56,6 +57,7 @@ impl Group {
             dag: Dag::default(),
             change_log: ChangeLog::new(id),
             views: ViewCache::default(),
+            branches: BranchCache::default(),
             current_view: OnceLock::new(),
             undecided_exclusions: OnceLock::new(),
             frontier: OnceLock::new(),

@@ -91,7 +91,7 @@ impl Dag {
         let author = self.authors.get(&event.author()).cloned();
         let author = author.unwrap_or_else(|| Arc::new(event.author()));
         self.authors.insert(author.clone());
-        let past = IndexSet::from_union(dependencies.iter().map(|&index| &self[index].past));
+        let past = self.merge_pasts(&dependencies);
         for dependency in &dependencies {
             self.heads.remove(dependency);
         }
@@ -140,6 +140,11 @@ impl Dag {
         self[later].past.contains(earlier)
     }
 
+    /// Returns the nodes in the causal pasts of `indices`.
+    pub(super) fn merge_pasts(&self, indices: &[NodeIndex]) -> IndexSet {
+        IndexSet::from_union(indices.iter().map(|&index| &self[index].past))
+    }
+
     /// Returns the changes in the causal pasts of `indices`, shared with one of them if possible.
     pub(super) fn merge_changes(&self, indices: &[NodeIndex]) -> Arc<IndexSet> {
         let sets = || indices.iter().map(|&index| &self[index].changes);
@@ -157,15 +162,10 @@ impl Dag {
         &self,
         indices: impl Iterator<Item = NodeIndex>,
     ) -> Vec<NodeIndex> {
-        let mut covered = IndexSet::default();
-        let mut maximal = Vec::new();
-        for index in indices.collect::<BTreeSet<_>>().into_iter().rev() {
-            if !covered.contains(index) {
-                covered = IndexSet::from_union([&covered, &self[index].past]);
-                maximal.push(index);
-            }
-        }
-        maximal
+        let indices = BTreeSet::from_iter(indices);
+        let dependencies = indices.iter().flat_map(|&index| &self[index].dependencies);
+        let covered = IndexSet::from_union(dependencies.map(|&index| &self[index].past));
+        indices.into_iter().rev().filter(|&index| !covered.contains(index)).collect()
     }
 
     /// Returns the maximal create and key events in the causal pasts of `indices`, by ID.

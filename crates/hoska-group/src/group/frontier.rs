@@ -8,6 +8,8 @@ use hoska_wire::{Epoch, EventId};
 
 use super::Group;
 use super::dag::NodeIndex;
+use super::merging::UnmergedKey;
+use crate::index_set::IndexSet;
 use crate::membership::Evaluation;
 
 /// What this device builds on. Events of authors that are not live are part of it only where the
@@ -19,6 +21,10 @@ pub(super) struct Frontier {
     pub(super) heads: Vec<NodeIndex>,
     /// The deepest keys in the past of `heads` that have the current state, by ID.
     pub(super) keys: Vec<CandidateKey>,
+    /// The nodes in the pasts of `heads`.
+    pub(super) past: IndexSet,
+    /// The last keys in the past of `heads` that need a merging key.
+    pub(super) unmerged_keys: Vec<UnmergedKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,21 +35,37 @@ pub(super) struct CandidateKey {
 
 impl Group {
     pub(super) fn get_frontier(&self) -> &Frontier {
-        self.frontier.get_or_init(|| {
-            let heads = self.select_dependencies(&[]);
-            let epoch = self.dag.compute_key_epoch(&heads) - 1;
-            // A restored user may have an earlier key's secret, although that key's view lacks it.
-            let restorations = self.change_log.list_restorations(&self.dag.merge_changes(&heads));
-            let keys = self.dag.list_maximal_keys(&heads).into_iter().filter(|&index| {
-                let node = &self.dag[index];
-                node.is_key()
-                    && node.epoch == epoch
-                    && restorations.iter().all(|&change| node.changes.contains(change))
-                    && self.has_current_state(&[index])
-            });
-            let keys = keys.map(|index| CandidateKey { index, has_passed_audit: OnceLock::new() });
-            Frontier { keys: keys.collect(), heads }
-        })
+        self.frontier.get_or_init(|| self.build_frontier())
+    }
+
+    fn build_frontier(&self) -> Frontier {
+        let heads = self.select_dependencies(&[]);
+        let (changes, last_keys) =
+            (self.dag.merge_changes(&heads), self.dag.list_maximal_keys(&heads));
+        let (keys, unmerged_keys) = match last_keys[..] {
+            [key] if self.has_current_state(&[key]) => (last_keys, Vec::new()),
+            _ => {
+                let (current, summaries) = self.summarize_branches(&last_keys);
+                let branches = Vec::from_iter(last_keys.into_iter().zip(summaries));
+                let current_keys =
+                    branches.iter().filter(|(_, it)| it.state_hash == current.state_hash);
+                (
+                    current_keys.map(|(key, _)| *key).collect(),
+                    self.list_unmerged_keys(&branches, &current, &changes),
+                )
+            }
+        };
+        // A restored user may have an earlier key's secret, although that key's view lacks it.
+        let restorations = self.change_log.list_restorations(&changes);
+        let epoch = self.dag.compute_key_epoch(&heads) - 1;
+        let keys = keys.into_iter().filter(|&index| {
+            let node = &self.dag[index];
+            node.is_key()
+                && node.epoch == epoch
+                && restorations.iter().all(|&change| node.changes.contains(change))
+        });
+        let keys = keys.map(|index| CandidateKey { index, has_passed_audit: OnceLock::new() });
+        Frontier { keys: keys.collect(), past: self.dag.merge_pasts(&heads), heads, unmerged_keys }
     }
 
     /// Lists the applied keys whose epochs are higher than any in the frontier, the deepest first.

@@ -130,6 +130,21 @@ impl Group {
         })
     }
 
+    /// Returns true if another device has authored a key with `author` and its user's current generation.
+    pub fn is_admitted_by_other_device(&self, author: Author) -> bool {
+        let Some(member) = self.get_current_view().find_member(author.user) else { return false };
+        let changes = self.collect_changes();
+        let carriers = self.change_log.iter_logs(author.user, &changes).filter(|(_, log)| {
+            log.generation() == member.log.generation() && log.is_live(author.device)
+        });
+        let carriers = Vec::from_iter(carriers.map(|(change, _)| *change));
+        self.dag.iter_nodes().any(|node| {
+            node.is_key()
+                && *node.author != author
+                && carriers.iter().any(|&it| node.changes.contains(it))
+        })
+    }
+
     /// Selects the members' and the former members' logs for a key event that follows `past`.
     /// Together they take at most [`MAX_LOG_SIZE`] bytes, so inflated logs cannot block a rotation.
     pub(super) fn select_logs(

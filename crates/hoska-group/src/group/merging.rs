@@ -3,56 +3,104 @@
 use hoska_wire::EventId;
 
 use super::Group;
+use super::branches::ViewSummary;
 use super::dag::{NodeIndex, NodeKind};
 use crate::identity::{DeviceKeys, LocalDevice};
+use crate::index_set::IndexSet;
+use crate::membership::{Evaluation, RosterEntry};
 
 /// An excluded device can author any number of branches, and each costs an evaluation.
 const MAX_STALE_BRANCHES: usize = 4;
 
+/// A device's part in merging branches. See [`Group::find_merge_duty`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MergeDuty {
+    /// The number of turns that the device leaves to others first. Each has twice as many devices as
+    /// the one before, so few merge concurrently however many are offline.
+    pub turn: u32,
+    /// The last keys of the branches that need the merge, by ascending epoch.
+    pub key_ids: Vec<EventId>,
+}
+
+/// The last key of a branch that needs a merging key.
+#[derive(Clone, Debug)]
+pub(super) struct UnmergedKey {
+    index: NodeIndex,
+    /// Whether a live device cannot send until the merge, so that every member takes a turn.
+    is_urgent: bool,
+}
+
 impl Group {
-    /// Returns true if a key of this device ends a branch that has admitted a device, and another
-    /// branch has changes under keys that the admitted device cannot open. That device would seal
-    /// for users whom those changes remove, until a key that follows both branches opens them.
-    pub fn is_merge_due(&self, local: LocalDevice) -> bool {
-        let heads = &self.get_frontier().heads;
-        let keys = self.dag.list_maximal_keys(heads);
-        let own_key = keys.iter().find(|&&key| *self.dag[key].author == local.to_author());
-        let Some(&own_key) = own_key.filter(|_| keys.len() > 1) else { return false };
-        let changes = self.dag.merge_changes(heads);
-        if self.change_log.has_all_but_cutoffs(&self.dag[own_key].changes, &changes) {
-            return false;
+    /// Selects among the last keys of `branches`, whose combined past has `changes`.
+    ///
+    /// A branch needs a merge if it has a live device that another lacks, and lacks a change, which that
+    /// device may be unable to open. That is urgent if the branch still has an excluded device. It is
+    /// urgent for all if a ratification has readmitted a device, and the ratifier's key is missing.
+    pub(super) fn list_unmerged_keys(
+        &self,
+        branches: &[(NodeIndex, ViewSummary)],
+        current: &ViewSummary,
+        changes: &IndexSet,
+    ) -> Vec<UnmergedKey> {
+        let keys = Vec::from_iter(branches.iter().map(|(key, _)| *key));
+        let covered_devices = IndexSet::from_union(branches.iter().map(|(_, it)| &it.roster));
+        if self.change_log.has_ratification(&changes.subtract(&self.dag.merge_changes(&keys)))
+            && !current.roster.subtract(&covered_devices).is_empty()
+        {
+            return keys.into_iter().map(|index| UnmergedKey { index, is_urgent: true }).collect();
         }
-        let own_view = self.build_key_view(own_key).view;
-        keys.iter().filter(|&&key| key != own_key).any(|&key| {
-            let view = self.build_key_view(key).view;
-            let mut authors = own_view.iter_roster().map(|entry| entry.author);
-            authors.any(|author| view.find_index(author).is_none() && self.is_live(author))
+        let omissions =
+            Vec::from_iter(branches.iter().map(|(_, it)| current.roster.subtract(&it.roster)));
+        let omitted_devices = IndexSet::from_union(&omissions);
+        let unmerged = branches.iter().zip(&omissions).filter(|((key, _), own_omissions)| {
+            **own_omissions != omitted_devices
+                && !self.change_log.has_all_but_cutoffs(&self.dag[*key].changes, changes)
+        });
+        let describe = |(index, summary): &(NodeIndex, ViewSummary)| UnmergedKey {
+            index: *index,
+            is_urgent: !summary.roster.subtract(&current.roster).is_empty(),
+        };
+        unmerged.map(|(branch, _)| describe(branch)).collect()
+    }
+
+    /// Returns when `local` should author a key that follows all branches: if the last key of a branch
+    /// that needs one is its own, or if that is urgent.
+    pub fn find_merge_duty(&self, local: LocalDevice) -> Option<MergeDuty> {
+        let (frontier, own) = (self.get_frontier(), local.to_author());
+        let is_own = |&key: &NodeIndex| *self.dag[key].author == own;
+        let mut keys = frontier.unmerged_keys.iter();
+        keys.find(|key| key.is_urgent || is_own(&key.index))?;
+        let sort_keys = |mut keys: Vec<NodeIndex>| {
+            keys.sort_by_key(|&key| (self.dag[key].epoch, self.dag[key].id));
+            keys
+        };
+        // The authors of the last keys were connected recently, so they precede the roster.
+        let last_keys = sort_keys(self.dag.list_maximal_keys(&frontier.heads));
+        let rank = match last_keys.iter().rev().position(is_own) {
+            Some(rank) => rank,
+            None => last_keys.len() + self.get_current_view().find_index(own).unwrap_or(0),
+        };
+        let is_first_merge = last_keys.len() > 1
+            && last_keys.iter().any(|key| is_own(key) && self.ends_authors_change(*key));
+        let key_ids = sort_keys(frontier.unmerged_keys.iter().map(|key| key.index).collect());
+        Some(MergeDuty {
+            turn: if is_first_merge { 0 } else { 1 + (rank + 1).ilog2() },
+            key_ids: key_ids.into_iter().map(|key| self.dag[key].id).collect(),
         })
     }
 
-    /// Returns true if a branch still has an excluded device, and a live one that another branch
-    /// lacks. The latter may be unable to open the exclusion, and the authors of the branches' last
-    /// keys may be gone or unaware too, so every member merges them.
-    pub fn has_unopened_exclusion(&self) -> bool {
-        let heads = &self.get_frontier().heads;
-        let keys = self.dag.list_maximal_keys(heads);
-        if keys.len() < 2 {
-            return false;
+    /// Returns true if the author of `key` has made a change, and only unbranched events since. Only
+    /// such a key makes its author merge at once, so a merging key never causes another.
+    fn ends_authors_change(&self, key: NodeIndex) -> bool {
+        let (author, mut node) = (&self.dag[key].author, &self.dag[key]);
+        while let (&[dependency], true) = (&node.dependencies[..], node.author == *author) {
+            let previous = &self.dag[dependency];
+            if !self.change_log.has_all_but_cutoffs(&previous.changes, &node.changes) {
+                return true;
+            }
+            node = previous;
         }
-        let changes = self.dag.merge_changes(heads);
-        let is_stale =
-            |key: &&usize| !self.change_log.has_all_but_cutoffs(&self.dag[**key].changes, &changes);
-        keys.iter().filter(is_stale).any(|&stale_key| {
-            let stale_view = self.build_key_view(stale_key).view;
-            let authors = stale_view.iter_roster().map(|entry| entry.author);
-            let (live, excluded): (Vec<_>, Vec<_>) =
-                authors.partition(|&author| self.is_live(author));
-            !excluded.is_empty()
-                && keys.iter().filter(|&&key| key != stale_key).any(|&key| {
-                    let view = self.build_key_view(key).view;
-                    live.iter().any(|&author| view.find_index(author).is_none())
-                })
-        })
+        false
     }
 
     /// Lists the devices of former members that were admitted concurrently with a membership event
@@ -71,22 +119,39 @@ impl Group {
     }
 
     fn list_unaware_devices_of(&self, stale_key: NodeIndex) -> Vec<(DeviceKeys, EventId)> {
-        let (stale_view, mut devices) = (self.build_key_view(stale_key).view, Vec::new());
-        let mut entries = Vec::from_iter(stale_view.iter_roster());
-        entries.retain(|entry| self.get_current_view().find_member(entry.author.user).is_none());
-        for node in self.dag.iter_nodes() {
-            if let (NodeKind::Membership, &[key]) = (&node.kind, &node.dependencies[..])
-                && !entries.is_empty()
-                && !self.dag.precedes(key, stale_key)
-                && self.is_in_frontier(node.id)
-            {
-                let key = self.build_key_view(key);
-                let unaware = entries.extract_if(.., |entry| {
-                    key.has_member(entry.author.user) && key.view.find_index(entry.author).is_none()
-                });
-                devices.extend(unaware.map(|entry| (entry.keys, node.id)));
+        let missed = self.get_frontier().past.subtract(&self.dag.merge_pasts(&[stale_key]));
+        let events = missed.iter().map(|index| &self.dag[index]).filter_map(|node| {
+            match (&node.kind, &node.dependencies[..]) {
+                (NodeKind::Membership, &[key]) if !self.dag.precedes(key, stale_key) => {
+                    Some((node.id, &*self.dag[key].changes))
+                }
+                _ => None,
             }
+        });
+        let (events, stale_changes) = (Vec::from_iter(events), &self.dag[stale_key].changes);
+        let differences = Vec::from_iter(events.iter().flat_map(|(_, changes)| {
+            [stale_changes.subtract(changes), changes.subtract(stale_changes)]
+        }));
+        let disputed_changes = IndexSet::from_union(&differences);
+        // Only a log that one side lacks can give a user different devices on the two.
+        let users = self.iter_granted_users().filter(|&user| {
+            self.change_log.iter_logs(user, &disputed_changes).next().is_some()
+                && self.get_current_view().find_member(user).is_none()
+        });
+        let users = Vec::from_iter(users);
+        if users.is_empty() {
+            return Vec::new();
         }
-        devices
+        let stale_view = self.build_key_view(stale_key).view;
+        let entries = stale_view.iter_roster().filter(|entry| users.contains(&entry.author.user));
+        let find_missed_event = |entry: RosterEntry| {
+            let (id, _) = events.iter().find(|(_, changes)| {
+                let mut evaluation = Evaluation::new(&self.change_log, changes, &[]);
+                evaluation.is_member(entry.author.user)
+                    && evaluation.find_member_keys(entry.author).is_none()
+            })?;
+            Some((entry.keys, *id))
+        };
+        entries.filter_map(find_missed_event).collect()
     }
 }

@@ -4,6 +4,7 @@ mod amend;
 mod announcement;
 mod apply;
 mod author;
+mod branches;
 mod conflicts;
 mod dag;
 mod frontier;
@@ -19,6 +20,7 @@ mod sealing;
 mod send;
 mod sharing;
 mod transaction;
+mod unopened;
 mod unread;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -32,9 +34,12 @@ pub use author::{Authored, create_group};
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 pub use inbox::GroupInbox;
 pub use membership_gaps::MembershipGap;
+pub use merging::MergeDuty;
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
 pub use transaction::KeyOptions;
+pub use unopened::{UnopenedEvent, UnopenedVerdict};
 
+use self::branches::BranchCache;
 use self::dag::{Dag, NodeIndex};
 use self::frontier::Frontier;
 use self::sealing::SealingState;
@@ -59,6 +64,7 @@ pub struct Group {
     dag: Dag,
     change_log: ChangeLog,
     views: ViewCache,
+    branches: BranchCache,
     /// Reset by every change.
     current_view: OnceLock<Arc<View>>,
     /// Reset by every change. It evaluates every user, and each former author's cutoffs need it.
@@ -155,10 +161,7 @@ impl Group {
 
     /// Returns true if the applied event `id` is in the past of this device's next key event.
     pub fn is_in_frontier(&self, id: EventId) -> bool {
-        let mut heads = self.get_frontier().heads.iter();
-        self.dag
-            .find_index(id)
-            .is_some_and(|index| heads.any(|&head| self.dag.precedes(index, head)))
+        self.dag.find_index(id).is_some_and(|index| self.get_frontier().past.contains(index))
     }
 
     /// Returns the current name.
@@ -235,11 +238,14 @@ impl Group {
             return Vec::new();
         }
         let changes = self.collect_changes();
-        let evaluation = Evaluation::new(&self.change_log, &changes, &[]);
-        evaluation.list_cutoffs(
-            author,
-            self.undecided_exclusions.get_or_init(|| evaluation.collect_undecided()),
-        )
+        Evaluation::new(&self.change_log, &changes, &[])
+            .list_cutoffs(author, self.get_undecided_exclusions())
+    }
+
+    fn get_undecided_exclusions(&self) -> &BTreeSet<ExclusionId> {
+        self.undecided_exclusions.get_or_init(|| {
+            Evaluation::new(&self.change_log, &self.collect_changes(), &[]).collect_undecided()
+        })
     }
 
     fn select_restored_keys(&self, user: UserId, mut key_ids: Vec<EventId>) -> Vec<EventId> {

@@ -225,8 +225,7 @@ impl ChangeLog {
 
     /// Returns true if `past` has every change of `changes` except cutoffs.
     pub(crate) fn has_all_but_cutoffs(&self, past: &IndexSet, changes: &IndexSet) -> bool {
-        past == changes
-            || changes.iter().all(|index| past.contains(index) || self.changes[index].is_cutoff)
+        changes.subtract(past).iter().all(|index| self.changes[index].is_cutoff)
     }
 
     pub(crate) fn has_exclusion_outside(&self, user: UserId, role: Role, past: &IndexSet) -> bool {
@@ -239,6 +238,10 @@ impl ChangeLog {
         self.renames.iter().any(|(change, new_name)| {
             !past.contains(*change) && name.is_none_or(|name| name == &**new_name)
         })
+    }
+
+    pub(crate) fn has_ratification(&self, changes: &IndexSet) -> bool {
+        self.ratifying_changes.iter().any(|&change| changes.contains(change))
     }
 
     pub(crate) fn get_creator(&self) -> UserId {

@@ -78,6 +78,14 @@ impl<'a> Evaluation<'a> {
         self.generations.entry(user).or_insert_with(merge).clone()
     }
 
+    /// Returns the keys that the `DismissKeys` items which are not void name.
+    pub(crate) fn collect_dismissed_keys(&mut self) -> BTreeSet<EventId> {
+        let (dismissals, past) = (self.change_log.key_dismissals.iter(), self.past);
+        let counted =
+            dismissals.filter(|(change, _)| past.contains(*change) && !self.is_void(*change));
+        counted.flat_map(|(_, keys)| keys).copied().collect()
+    }
+
     /// Returns the keys of a live device, even if its user is no member.
     pub(super) fn find_live_device(&mut self, author: Author) -> Option<DeviceKeys> {
         self.merge_logs(author.user)?.find_live_keys(author.device)

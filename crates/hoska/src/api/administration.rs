@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::response::NoContent;
 use hoska_device::Device;
-use hoska_device::model::{GroupId, Role, UserId};
+use hoska_device::model::{EventId, GroupId, Role, UserId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -34,11 +34,20 @@ pub struct Readmission {
     pub user_ids: Vec<UserId>,
 }
 
+/// Keys to stop waiting for.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyDismissal {
+    /// The group's `unopened_keys` when the admin was warned.
+    #[serde(deserialize_with = "super::extract::deserialize_list")]
+    pub keys: Vec<EventId>,
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(rename_group))
         .routes(routes!(set_role))
         .routes(routes!(close_group))
+        .routes(routes!(dismiss_keys))
         .routes(routes!(readmit_users))
 }
 
@@ -88,6 +97,23 @@ async fn close_group(
     Path(group_id): Path<GroupId>,
 ) -> Result<NoContent, Error> {
     device.close_group(group_id).await?;
+    Ok(NoContent)
+}
+
+/// Lets members send although they cannot open some keys. A removed user may then read new messages.
+#[utoipa::path(
+    post,
+    path = "/v1/groups/{group_id}/dismissed-keys",
+    params(("group_id" = GroupId, Path)),
+    request_body = KeyDismissal,
+    responses((status = NO_CONTENT))
+)]
+async fn dismiss_keys(
+    State(device): State<Device>,
+    Path(group_id): Path<GroupId>,
+    JsonBody(KeyDismissal { keys }): JsonBody<KeyDismissal>,
+) -> Result<NoContent, Error> {
+    device.dismiss_keys(group_id, keys).await?;
     Ok(NoContent)
 }
 

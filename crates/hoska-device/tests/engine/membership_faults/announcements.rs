@@ -4,14 +4,14 @@ use hoska_device::Admission;
 
 use super::*;
 
-fn upload_export(relay: &mut Relay, peer: &mut Peer) {
+pub(super) fn upload_export(relay: &mut Relay, peer: &mut Peer) {
     peer.export().into_iter().for_each(|envelope| relay.store(envelope));
 }
 
 /// Checks that a draft of `sender` waits because of `announcer`, that it is sealed once `holder` has
 /// connected, and that `target` never reads it.
 #[track_caller]
-fn check_draft_waits(
+pub(super) fn check_draft_waits(
     relay: &mut Relay,
     group: GroupId,
     announcer: UserId,
@@ -36,14 +36,14 @@ fn check_draft_waits(
 }
 
 /// Returns a group, its creator, a second admin and a member.
-fn create_group_with_two_admins(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
+pub(super) fn create_group_with_two_admins(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
     let [mut alice, mut bob, mut mallory] = ["alice", "bob", "mallory"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut mallory]);
     add_member(relay, group, &mut alice, &mut bob, Role::Admin);
     (group, [alice, bob, mallory])
 }
 
-fn export_addition(relay: &mut Relay, group: GroupId, admin: &mut Peer) -> Peer {
+pub(super) fn export_addition(relay: &mut Relay, group: GroupId, admin: &mut Peer) -> Peer {
     let mut joiner = Peer::create_user("joiner");
     admin.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
     upload_export(relay, admin);
@@ -137,7 +137,6 @@ fn draft_is_sealed_although_no_holder_of_an_announced_key_returns() {
 }
 
 #[test]
-#[should_panic(expected = "K7")]
 fn removal_binds_a_joiner_that_has_the_revocation_of_its_author_before_any_key_carries_it() {
     let relay = &mut Relay::default();
     let (group, [mut phone, mut bob, mut mallory]) = create_group_with_two_admins(relay);
@@ -150,7 +149,7 @@ fn removal_binds_a_joiner_that_has_the_revocation_of_its_author_before_any_key_c
     relay.connect(&mut [&mut joiner]);
     save_text(relay, group, &mut joiner, "secret");
     mallory.deliver(relay.envelopes.clone());
-    assert_eq!(mallory.get_texts(group), NO_TEXTS, "K7");
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
 }
 
 #[test]

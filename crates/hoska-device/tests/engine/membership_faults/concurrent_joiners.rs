@@ -209,8 +209,8 @@ fn burst_of_concurrent_changes_causes_one_repeated_merge() {
         alice.remove(group, target);
         bob.pull(&mut alice);
     }
-    bob.mark_synced(group);
-    bob.finish_work();
+    assert_eq!(count_keys(&mut bob) - count_keys(&mut alice), own_key_count);
+    bob.finish_sync(group);
     assert_eq!(count_keys(&mut bob) - count_keys(&mut alice), own_key_count + 1);
     carol.pull(&mut bob);
     assert_eq!(carol.get_member_names(group), ["alice", "bob", "carol"]);

@@ -2,6 +2,7 @@
 
 mod admins;
 mod announcements;
+mod author_proofs;
 mod concurrent_joiners;
 mod conflicts;
 mod decisions;

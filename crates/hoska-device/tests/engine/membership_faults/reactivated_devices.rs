@@ -96,6 +96,48 @@ fn draft_of_a_reactivated_device_waits_for_its_readmission() {
 }
 
 #[test]
+fn reactivated_device_that_opens_every_key_admits_itself_after_a_sync() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let (group, mut laptop) = revoke_laptop(relay, &mut phone, &mut [&mut bob]);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    save_text(relay, group, &mut laptop, "queued");
+    assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
+    relay.connect(&mut [&mut phone]);
+    laptop.deliver(relay.envelopes.clone());
+    laptop.export();
+    assert_eq!(get_membership(&mut laptop, group), Membership::DevicePending);
+
+    let mut laptop = laptop.restart("restarted");
+    relay.connect(&mut [&mut laptop]);
+    bob.deliver(relay.envelopes.clone());
+    assert_eq!(bob.get_texts(group), ["queued"]);
+    check_is_excluded(relay, group, &mut laptop, &mut phone);
+}
+
+#[test]
+fn admitted_device_does_not_wait_for_a_key_that_hides_no_removal() {
+    let relay = &mut Relay::default();
+    let ((mut phone, recovery_key), mut bob) =
+        (Peer::create_recoverable_user("alice"), Peer::create_user("bob"));
+    let group = create_group(relay, &mut phone, &mut [&mut bob]);
+    let mut copy = bob.open_snapshot("copy");
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    copy.link_sibling("tablet");
+    let is_key = |event: &hoska_wire::Envelope| event.key_seal().is_some();
+    laptop.deliver(copy.export().into_iter().filter(is_key).collect());
+    phone.revoke_device(laptop.get_device_id()).unwrap();
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    laptop.deliver(phone.export().into_iter().filter(|event| event.topic() != group).collect());
+    bob.deliver(relay.envelopes.clone());
+    bob.add_members(group, &[laptop.get_contact()], Role::Member).unwrap();
+    laptop.pull(&mut bob);
+    assert!(laptop.get_status().unwrap().held > 0);
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member);
+}
+
+#[test]
 fn reactivated_device_of_the_only_member_does_not_wait() {
     let relay = &mut Relay::default();
     let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");

@@ -1,1 +1,14 @@
--- Tables of author proofs.
+-- The verified author proofs of held and expired control events.
+CREATE TABLE unopened_events (
+    id               BLOB NOT NULL UNIQUE,
+    topic            BLOB NOT NULL,
+    key_id           BLOB NOT NULL,     -- the event itself, or the key that it is under
+    is_exclusion     INTEGER NOT NULL,
+    guarantor_user   BLOB,              -- this and the next two columns are an UnopenedVerdict
+    guarantor_device BLOB,
+    is_blocking      INTEGER NOT NULL DEFAULT 0,
+    event            BLOB NOT NULL      -- UnopenedEvent
+) STRICT;
+CREATE INDEX unopened_events_by_topic ON unopened_events (topic, is_blocking);
+
+DROP TABLE merged_groups;

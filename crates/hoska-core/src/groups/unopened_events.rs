@@ -1,0 +1,151 @@
+//! The verified author proofs of the control events that this device has not applied, and the verdicts
+//! on them. A row outlasts the expiry of its event. See `journal/author-proofs.md`.
+
+use hoska_base::Error;
+use hoska_gate::{Batch, Outcome, State};
+use hoska_group::{Author, DeviceId, Group, UnopenedEvent, UnopenedVerdict, UserId, UserLog};
+use hoska_store::decode;
+use hoska_wire::envelope::Preamble;
+use hoska_wire::{Class, Envelope, EventId, Topic, codec};
+
+use crate::events::damage::parse_intact;
+use crate::rows::query_decoded;
+
+/// Any former member can sign proofs. So a group keeps this many of the newest rows for each
+/// combination of having a guarantor and being an exclusion.
+const MAX_EVENT_COUNT: usize = 4096;
+/// Bounds the headers that [`record_held_events`] reads for one key.
+const MAX_WAITER_COUNT: usize = 16 << 10;
+
+/// An event or announcement that keeps this device from sealing.
+pub struct BlockingEvent {
+    /// The event, or the notice with the announcement.
+    pub id: EventId,
+    /// The key that this device needs.
+    pub key_id: EventId,
+    /// The device whose word this device believes.
+    pub signer: Author,
+    /// Whether the device shows `signer` as a cause of the block.
+    pub is_cause: bool,
+}
+
+/// Stores the proof of `envelope`, which is held. Returns true if that may change a verdict.
+pub fn record_event(gate: &Batch, group: &Group, envelope: &Envelope) -> Result<bool, Error> {
+    let id = envelope.id();
+    if !envelope.header().has_proof() {
+        return has_key(gate, group.id(), id);
+    }
+    if gate.has_row("SELECT 1 FROM unopened_events WHERE id = ?", [id.0])? {
+        return Ok(false);
+    }
+    let Some(event) = group.describe_unopened_event(envelope) else { return Ok(false) };
+    gate.execute(
+        "INSERT INTO unopened_events (id, topic, key_id, is_exclusion, event) VALUES (?, ?, ?, ?, ?)",
+        (id.0, group.id().0, event.key_id.0, event.proof.is_exclusion, codec::encode(&event)),
+    )?;
+    Ok(true)
+}
+
+/// Stores the proofs of the unopened keys `key_ids` and of the membership events under them. They
+/// have arrived before the create event, whose control key opens them.
+pub fn record_held_events(gate: &Batch, group: &Group, key_ids: Vec<EventId>) -> Result<(), Error> {
+    for key_id in key_ids {
+        let waiters = gate.list_waiters(key_id, MAX_WAITER_COUNT)?.into_iter();
+        let is_control = |(id, head): &(EventId, Vec<u8>)| {
+            Preamble::parse(*id, head).is_ok_and(|preamble| preamble.class == Class::Control)
+        };
+        for id in waiters.filter(is_control).map(|(id, _)| id).chain([key_id]) {
+            if let Some(envelope) = gate.find_payload(id)?.and_then(|it| parse_intact(id, it)) {
+                record_event(gate, group, &envelope)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the row of the event `id`, which has been evaluated. Returns true if it had one.
+pub fn delete_event(gate: &Batch, id: EventId) -> Result<bool, Error> {
+    Ok(gate.execute("DELETE FROM unopened_events WHERE id = ?", [id.0])? > 0)
+}
+
+/// Judges the rows of `group` again, and returns the logs with a revocation that their proofs have.
+pub fn update_verdicts(gate: &Batch, group: &Group) -> Result<Vec<UserLog>, Error> {
+    let query = "SELECT event FROM unopened_events WHERE topic = ?";
+    let rows: Vec<Vec<u8>> = gate.query_all(query, [group.id().0], |row| row.get(0))?;
+    if rows.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (row_count, mut events) = (rows.len(), Vec::new());
+    for bytes in rows {
+        let event: UnopenedEvent = decode(&bytes)?;
+        if let Some(State::Settled(_)) = gate.get_state(event.id)? {
+            delete_event(gate, event.id)?;
+        // An event without its key counts for nothing, because its author may be lost before the upload.
+        } else if matches!(
+            gate.get_state(event.key_id)?,
+            None | Some(State::Settled(Outcome::Rejected))
+        ) {
+            store_verdict(gate, event.id, UnopenedVerdict::default())?;
+        } else {
+            events.push(event);
+        }
+    }
+    for (event, verdict) in events.iter().zip(group.judge_unopened_events(&events)) {
+        store_verdict(gate, event.id, verdict)?;
+    }
+    if row_count > MAX_EVENT_COUNT {
+        gate.execute(
+            "DELETE FROM unopened_events WHERE rowid IN (SELECT position FROM (
+                 SELECT rowid AS position, row_number() OVER (
+                     PARTITION BY guarantor_user IS NULL, is_exclusion ORDER BY rowid DESC) AS age
+                 FROM unopened_events WHERE topic = ?) WHERE age > ?)",
+            (group.id().0, MAX_EVENT_COUNT),
+        )?;
+    }
+    Ok(events
+        .into_iter()
+        .flat_map(|event| event.proof.logs)
+        .filter(UserLog::has_exclusions)
+        .collect())
+}
+
+/// Lists the events that block `topic`, as of the last call of [`update_verdicts`].
+pub fn list_blocking_events(gate: &Batch, topic: Topic) -> Result<Vec<BlockingEvent>, Error> {
+    let query = "SELECT id, key_id, guarantor_user, guarantor_device, is_exclusion
+                 FROM unopened_events WHERE topic = ? AND is_blocking = 1";
+    Ok(gate.query_all(query, [topic.0], |row| {
+        let (id, key_id, user, device, is_cause) = row.try_into()?;
+        let signer = Author { user: UserId(user), device: DeviceId(device) };
+        Ok(BlockingEvent { id: EventId(id), key_id: EventId(key_id), signer, is_cause })
+    })?)
+}
+
+/// Returns the logs in the proof of the event `id`.
+pub fn list_proof_logs(gate: &Batch, id: EventId) -> Result<Vec<UserLog>, Error> {
+    let query = "SELECT event FROM unopened_events WHERE id = ?";
+    let event = query_decoded::<UnopenedEvent>(gate, query, [id.0])?;
+    Ok(event.map(|event| event.proof.logs).unwrap_or_default())
+}
+
+/// Returns true if a row of `topic` is that of the key `key_id` or of an event under it.
+pub fn has_key(gate: &Batch, topic: Topic, key_id: EventId) -> Result<bool, Error> {
+    let query = "SELECT 1 FROM unopened_events WHERE topic = ? AND key_id = ?";
+    Ok(gate.has_row(query, (topic.0, key_id.0))?)
+}
+
+/// Returns true if `topic` has an unopened key with a guarantor.
+pub fn has_guaranteed_key(gate: &Batch, topic: Topic) -> Result<bool, Error> {
+    let query =
+        "SELECT 1 FROM unopened_events WHERE topic = ? AND id = key_id AND guarantor_user NOT NULL";
+    Ok(gate.has_row(query, [topic.0])?)
+}
+
+fn store_verdict(gate: &Batch, id: EventId, verdict: UnopenedVerdict) -> Result<(), Error> {
+    let (user, device) = verdict.guarantor.map(|it| (it.user.0, it.device.0)).unzip();
+    gate.execute(
+        "UPDATE unopened_events SET guarantor_user = ?2, guarantor_device = ?3, is_blocking = ?4
+         WHERE id = ?1 AND (guarantor_user, guarantor_device, is_blocking) IS NOT (?2, ?3, ?4)",
+        (id.0, user, device, verdict.is_blocking),
+    )?;
+    Ok(())
+}

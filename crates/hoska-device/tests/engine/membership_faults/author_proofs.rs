@@ -1,0 +1,256 @@
+//! What a device concludes from the author proofs of events that it cannot open, and how its wait ends.
+
+use hoska_device::Error;
+use hoska_device::sync::store::SyncStore;
+use hoska_group::{
+    Announcement, AnnouncementKind, ControlEvent, Group, LocalDevice, unwrap_secret,
+};
+use hoska_wire::{Envelope, EventId, Header, KeySeal, Seal};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::announcements::{
+    check_draft_waits, create_group_with_two_admins, export_addition, upload_export,
+};
+use super::*;
+
+fn list_unopened_keys(peer: &mut Peer, group: GroupId) -> Vec<EventId> {
+    peer.get_group(group).unwrap().unopened_keys
+}
+
+fn count_cutoffs(peer: &mut Peer) -> usize {
+    peer.count_feed_entries(|entry| {
+        let mut changes = entry.membership.iter().flat_map(|membership| &membership.changes);
+        changes.any(|change| change.action == MembershipAction::Cutoff)
+    })
+}
+
+/// Lets `admin`, which is offline, remove `target` under a key that only it has made.
+fn remove_under_own_key(admin: &mut Peer, group: GroupId, target: &mut Peer) {
+    let contact = Peer::create_user(&format!("extra {}", target.get_user_id())).get_contact();
+    admin.add_members(group, &[contact], Role::Member).unwrap();
+    admin.remove(group, target);
+}
+
+/// Returns a group, its connected admin carol, and bob and mallory. Bob is an admin who has missed
+/// carol's addition, and has removed mallory under a key that carol cannot open.
+fn hide_removal_from_admin(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
+    let [mut alice, mut bob, mut carol, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut carol, Role::Admin);
+    remove_under_own_key(&mut bob, group, &mut mallory);
+    upload_export(relay, &mut bob);
+    relay.connect(&mut [&mut carol]);
+    (group, [carol, bob, mallory])
+}
+
+#[test]
+fn removal_by_a_lost_phone_binds_the_recovered_device_that_excludes_that_phone() {
+    for is_reset in [false, true] {
+        let relay = &mut Relay::default();
+        let (mut phone, recovery_key) = Peer::create_recoverable_user("bob");
+        let [mut alice, mut first, mut second] =
+            ["alice", "first", "second"].map(Peer::create_user);
+        let group = create_group(relay, &mut alice, &mut [&mut first, &mut second]);
+        add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+        relay.connect(&mut [&mut second]);
+        phone.remove(group, &mut first);
+        phone.remove(group, &mut second);
+        let mut recovered = Peer::recover("bob", &recovery_key);
+        relay.connect(&mut [&mut recovered]);
+        upload_export(relay, &mut phone);
+        match is_reset {
+            true => recovered.reset_devices(&recovery_key, &[]).unwrap(),
+            false => recovered.revoke_device(phone.get_device_id()).unwrap(),
+        }
+        second.add_members(group, &[recovered.get_contact()], Role::Member).unwrap();
+        upload_export(relay, &mut second);
+        relay.connect(&mut [&mut recovered]);
+        save_text(relay, group, &mut recovered, "secret");
+        second.deliver(relay.envelopes.clone());
+        assert_eq!(second.get_texts(group), NO_TEXTS);
+        relay.connect(&mut [&mut alice, &mut recovered]);
+        assert_eq!(alice.get_texts(group), ["secret"]);
+    }
+}
+
+#[test]
+fn removal_under_the_key_of_an_excluded_signer_binds_a_joiner() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let [mut signer, mut joiner] = ["signer", "joiner"].map(Peer::create_user);
+    add_member(relay, group, &mut alice, &mut signer, Role::Member);
+    signer.link_sibling("tablet");
+    bob.pull(&mut signer);
+    bob.remove(group, &mut mallory);
+    add_member(relay, group, &mut alice, &mut joiner, Role::Member);
+    alice.remove(group, &mut signer);
+    relay.connect(&mut [&mut alice]);
+    assert_eq!(count_cutoffs(&mut alice), 1);
+    upload_export(relay, &mut bob);
+    check_draft_waits(relay, group, bob.get_user_id(), [&mut joiner, &mut alice, &mut mallory]);
+}
+
+#[test]
+fn joiners_exchange_messages_beside_a_concurrent_link() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut first, mut second] =
+        ["alice", "bob", "first", "second"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    link_device(relay, &mut bob, "tablet");
+    alice.add_members(group, &[first.get_contact(), second.get_contact()], Role::Member).unwrap();
+    upload_export(relay, &mut alice);
+    relay.connect(&mut [&mut first, &mut second]);
+    assert!(first.get_status().unwrap().held > 0);
+    save_text(relay, group, &mut first, "help");
+    relay.connect(&mut [&mut second]);
+    assert_eq!(second.get_texts(group), ["help"]);
+}
+
+#[test]
+fn final_cutoff_ends_the_block_by_a_former_admin_in_either_order_of_arrival() {
+    for is_cutoff_first in [false, true] {
+        let relay = &mut Relay::default();
+        let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+        let mut carol = Peer::create_user("carol");
+        add_member(relay, group, &mut alice, &mut carol, Role::Member);
+        alice.remove(group, &mut bob);
+        relay.connect(&mut [&mut alice]);
+        remove_under_own_key(&mut bob, group, &mut mallory);
+        if !is_cutoff_first {
+            carol.pull(&mut bob);
+            assert_eq!(carol.get_group(group).unwrap().blocked_by, [bob.get_user_id()]);
+        }
+        relay.connect(&mut [&mut carol]);
+        carol.pull(&mut bob);
+        assert_eq!(list_unopened_keys(&mut carol, group), []);
+        save_text(relay, group, &mut carol, "help");
+        assert_eq!(carol.get_texts(group), ["help"]);
+    }
+}
+
+#[test]
+fn blocked_admin_authors_no_final_cutoff_for_the_signer_that_it_removes() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut phone, mut mallory] =
+        ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut mallory]);
+    add_member(relay, group, &mut alice, &mut phone, Role::Admin);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    remove_under_own_key(&mut bob, group, &mut mallory);
+    upload_export(relay, &mut bob);
+    relay.connect(&mut [&mut laptop]);
+    let cutoff_count = count_cutoffs(&mut laptop);
+    laptop.remove(group, &mut bob);
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(count_cutoffs(&mut laptop), cutoff_count);
+    check_draft_waits(relay, group, bob.get_user_id(), [&mut laptop, &mut alice, &mut mallory]);
+    assert!(count_cutoffs(&mut laptop) > cutoff_count);
+}
+
+#[test]
+fn dismissal_by_an_admin_ends_the_wait_of_every_member() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let [mut carol, mut dave] = ["carol", "dave"].map(Peer::create_user);
+    add_member(relay, group, &mut alice, &mut carol, Role::Admin);
+    add_member(relay, group, &mut alice, &mut dave, Role::Member);
+    remove_under_own_key(&mut bob, group, &mut mallory);
+    upload_export(relay, &mut bob);
+    relay.connect(&mut [&mut carol, &mut dave]);
+    save_text(relay, group, &mut dave, "help");
+    let keys = list_unopened_keys(&mut dave, group);
+    assert!(matches!(dave.dismiss_keys(group, &keys), Err(Error::NotPermitted(_))));
+    assert_eq!(dave.get_texts(group), NO_TEXTS);
+
+    assert_eq!(list_unopened_keys(&mut carol, group), keys);
+    carol.dismiss_keys(group, &keys).unwrap();
+    relay.connect(&mut [&mut carol, &mut dave]);
+    assert_eq!(carol.get_texts(group), ["help"]);
+    assert_eq!(list_unopened_keys(&mut dave.restart("restarted"), group), []);
+    assert!(matches!(carol.dismiss_keys(group, &keys), Err(Error::InvalidArgument { .. })));
+}
+
+#[test]
+fn dismissal_spares_a_removal_that_arrives_after_the_warning() {
+    let relay = &mut Relay::default();
+    let (group, [mut carol, mut bob, _]) = hide_removal_from_admin(relay);
+    let shown_keys = list_unopened_keys(&mut carol, group);
+    let mut erin = Peer::create_user("erin");
+    bob.add_members(group, &[erin.get_contact()], Role::Member).unwrap();
+    bob.remove(group, &mut erin);
+    carol.pull(&mut bob);
+    carol.dismiss_keys(group, &shown_keys).unwrap();
+    let keys = list_unopened_keys(&mut carol, group);
+    assert!(!keys.is_empty() && keys.iter().all(|key| !shown_keys.contains(key)));
+}
+
+#[test]
+fn block_outlasts_the_expiry_of_its_events() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let mut carol = Peer::create_user("carol");
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    remove_under_own_key(&mut bob, group, &mut mallory);
+    upload_export(relay, &mut bob);
+    relay.connect(&mut [&mut carol]);
+    // Each poll expires the events that wait for those of the previous one.
+    for _ in 0..4 {
+        carol.poll_requests(std::time::Duration::from_hours(24 * 365)).unwrap();
+    }
+    assert_eq!(carol.get_status().unwrap().held, 0);
+    carol.queue_draft(group, build_message("secret"));
+    mallory.pull(&mut carol);
+    assert_eq!(mallory.get_texts(group), NO_TEXTS);
+    assert_eq!(carol.get_group(group).unwrap().blocked_by, [bob.get_user_id()]);
+}
+
+#[test]
+fn revocation_in_the_proof_of_an_unopened_key_binds_without_any_notice() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, mut bob, _]) = create_group_with_two_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    let is_group_event = |event: &Envelope| event.topic() == group && event.header().epoch > 0;
+    laptop.export().into_iter().filter(is_group_event).for_each(|event| relay.store(event));
+    let mut joiner = export_addition(relay, group, &mut bob);
+    relay.connect(&mut [&mut joiner]);
+    lost_phones::check_is_excluded(relay, group, &mut joiner, &mut phone);
+}
+
+#[test]
+fn announced_key_of_an_earlier_release_blocks_until_it_is_dismissed() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, _]) = create_group_with_two_admins(relay);
+    let (secrets, rng) = (alice.read_secrets(), &mut StdRng::seed_from_u64(0));
+    let find_event = |epoch| {
+        let mut events = relay.envelopes.iter().filter(|it| it.topic() == group);
+        events.find(|it| it.header().epoch == epoch && it.header().key_id().is_none()).unwrap()
+    };
+    let (create, first_key) =
+        (relay.envelopes.iter().find(|it| it.id().0 == group.0).unwrap(), find_event(1));
+    let control_key = unwrap_secret(first_key, &secrets).unwrap().derive_control_key();
+    let create_key = ControlEvent::open(first_key, &control_key).unwrap().held_keys()[0].1.clone();
+    let state = Group::from_create(&ControlEvent::open(create, &create_key).unwrap()).unwrap();
+
+    let seal = KeySeal { invitations_hash: None, ..first_key.key_seal().unwrap().clone() };
+    let header = Header { seal: Seal::Key(Box::new(seal)), ..first_key.header().clone() };
+    let key = Envelope::assemble(&header, &[0; 200]).unwrap();
+    let hoska_group::Contact { log, .. } = alice.get_contact().parse().unwrap();
+    let local = LocalDevice { secrets: &secrets, log: &log };
+    let announcement = Announcement::new(local, key.id(), AnnouncementKind::Exclusion);
+    relay.store(key.clone());
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(list_unopened_keys(&mut bob, group), []);
+
+    relay.store(state.seal_announcement(&secrets, announcement, rng).unwrap());
+    relay.connect(&mut [&mut bob]);
+    save_text(relay, group, &mut bob, "help");
+    assert_eq!(bob.get_texts(group), NO_TEXTS);
+    bob.dismiss_keys(group, &[key.id()]).unwrap();
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(bob.get_texts(group), ["help"]);
+}
