@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use crate::check::exits::check_exits;
 use crate::scenario::{Generator, Scenario, Setup, Step};
 use crate::{Promise, Simulation, Summary, Verbosity, Violation};
 
@@ -15,7 +16,7 @@ pub fn run_seed(seed: u64, verbosity: Verbosity) -> (Scenario, Result<Summary, V
     (Scenario { setup, steps }, result)
 }
 
-/// Performs the steps of `scenario`, and then [`Simulation::finish`].
+/// Performs the steps of `scenario`, then [`Simulation::finish`], and then the remedy of each blocker.
 pub fn run_scenario(scenario: &Scenario, verbosity: Verbosity) -> Result<Summary, Violation> {
     let mut steps = scenario.steps.iter().cloned();
     run_steps(&scenario.setup, verbosity, |_| steps.next())
@@ -32,7 +33,8 @@ fn run_steps(
         while let Some(step) = get_next_step(simulation) {
             simulation.perform(step)?;
         }
-        simulation.finish()
+        let summary = simulation.finish()?;
+        check_exits(simulation, summary)
     };
     let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);

@@ -1,10 +1,11 @@
 //! Part of promise 5: a connected device admits no device whose revocation it can reach. A queued
 //! grant keeps that too, and takes effect or fails visibly.
 
-use hoska_device::model::{Membership, Role};
+use hoska_device::model::Role;
 use hoska_wire::Topic;
 use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 
+use super::blockers::check_blocker;
 use super::ensure;
 use super::reachability::{Side, list_sides};
 use super::saved::contains_event;
@@ -52,6 +53,18 @@ pub fn untrack_queued_grants(
     }
 }
 
+/// Call it when the user of `device` accepts that the queued grants of `users` may admit revoked devices.
+pub fn exempt_queued_grants(
+    simulation: &mut Simulation,
+    (device, group): (usize, usize),
+    users: &[Id],
+) {
+    let grants = simulation.records[device].queued_grants.iter_mut();
+    grants
+        .filter(|it| it.group == group && users.contains(&it.user))
+        .for_each(|it| it.revoked.clear());
+}
+
 /// Checks that each grant that has left the outbox of `device` has taken effect or shows an error.
 pub fn check_queued_grants(simulation: &mut Simulation, device: usize) -> Result<(), Violation> {
     for grant in std::mem::take(&mut simulation.records[device].queued_grants) {
@@ -94,22 +107,16 @@ pub fn check_queued_grants(simulation: &mut Simulation, device: usize) -> Result
     Ok(())
 }
 
-/// Checks that the connected `device` has no queued grant, unless it shows that it may not seal.
+/// Checks that the connected `device` has no queued grant, unless it shows a true blocker.
 pub fn check_grants_are_sealed(
     simulation: &mut Simulation,
     device: usize,
 ) -> Result<(), Violation> {
     check_queued_grants(simulation, device)?;
     for QueuedGrant { group, user, .. } in simulation.records[device].queued_grants.clone() {
-        let topic = Topic(simulation.groups[group].0);
-        let membership = simulation.engine(device).get_group_summary(topic)?.membership;
-        ensure!(
-            matches!(membership, Membership::Dropped | Membership::DevicePending)
-                || simulation.records[device]
-                    .has_reverted_removal(&simulation.history, Id(topic.0)),
-            Refusal,
-            "the grant of {user:?} is still queued on device {device}"
-        );
+        let topic = simulation.groups[group];
+        let blocker = simulation.engine(device).find_sealing_blocker(Topic(topic.0))?;
+        check_blocker(simulation, (device, topic), blocker, &format!("the grant of {user:?}"))?;
     }
     Ok(())
 }

@@ -2,9 +2,11 @@
 
 pub(crate) mod admission;
 pub(crate) mod at_most_once;
+mod blockers;
 mod convergence;
 pub(crate) mod delivery_deadline;
 pub(crate) mod dependencies;
+pub(crate) mod exits;
 pub(crate) mod expectations;
 pub(crate) mod held;
 mod membership_gaps;
@@ -57,6 +59,13 @@ pub enum Promise {
     SavedRemovalBinds,
     /// Nobody can decrypt a message that was written before its author added them.
     DraftBeforeGrant,
+    /// A device seals nothing for a user whose removal it has applied, until it applies a further
+    /// grant of that user by somebody else.
+    NoImplicitReadmission,
+    /// The remedy that a blocker names ends it.
+    BlockerHasExit,
+    /// An admin can restore what a member has missed while it was dropped.
+    GapIsRestored,
     /// Not a stated promise: no panic, no unexpected error, and only valid events are authored.
     Soundness,
 }

@@ -4,6 +4,7 @@ use hoska_device::model::{Operation, OperationState};
 use hoska_device::{Error, ErrorCategory};
 
 use super::admission::check_grants_are_sealed;
+use super::blockers::check_blocker;
 use super::ensure;
 use super::reachability::list_sides;
 use crate::model::Id;
@@ -47,8 +48,9 @@ pub fn check_operation(
                 && operation.text.as_ref() == Some(&call.message.text)
         }
     };
+    let names_cause = operation.blocker.is_some() || operation.error.is_some();
     ensure!(
-        is_valid,
+        is_valid && (operation.state != OperationState::Queued || names_cause),
         Refusal,
         "message {index} was {previous:?} on device {device} and is now {operation:?}"
     );
@@ -70,10 +72,17 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
         for (index, (id, state)) in simulation.records[device].operations.clone() {
             let is_final = match state {
                 OperationState::Saved | OperationState::Failed => true,
-                // Another promise takes precedence, and the device says so.
+                // Another promise takes precedence, and the device says which.
                 OperationState::Queued => {
+                    let blocker = simulation.engine(device).get_operation(id)?.blocker;
+                    let topic = simulation.sends[index].group;
+                    check_blocker(
+                        simulation,
+                        (device, topic),
+                        blocker,
+                        &format!("message {index}"),
+                    )?;
                     simulation.deadlines.is_blocked(device, index)
-                        && simulation.engine(device).get_operation(id)?.error.is_some()
                 }
                 OperationState::Sealed => false,
             };

@@ -54,6 +54,8 @@ pub fn check_seal(
                 "device {device} seals {} in a closed group",
                 event.describe()
             );
+            let readers = &history.get_view(key).members;
+            check_readmissions(simulation, (device, event.topic), event, readers)?;
             let message_count = record.message_counts.get(&key).copied().unwrap_or(0);
             ensure!(
                 message_count < MAX_MESSAGES_PER_KEY,
@@ -66,6 +68,28 @@ pub fn check_seal(
     let (time, view) = (simulation.get_time(), history.evaluate_view(&control_events));
     let (revoked_devices, reset_logs) = (record.revoked_devices.clone(), record.reset_logs.clone());
     Ok(Seal { time, view, revoked_devices, reset_logs })
+}
+
+/// Checks that none of the `readers` of `event` is back after a removal that `device` has applied.
+fn check_readmissions(
+    simulation: &Simulation,
+    (device, topic): (usize, Id),
+    event: &Event,
+    readers: &BTreeSet<Id>,
+) -> Result<(), Violation> {
+    let (record, history) = (&simulation.records[device], &simulation.history);
+    let events = &record.control_events[&topic];
+    for (removal, user) in history.list_reverted_removals(events) {
+        let is_applied = !history.evaluate_view(events).is_void(removal)
+            || record.effective_removals.contains(&removal);
+        ensure!(
+            !is_applied || !readers.contains(&user),
+            NoImplicitReadmission,
+            "device {device} has applied the removal {removal:?} of {user:?}, and seals {}",
+            event.describe()
+        );
+    }
+    Ok(())
 }
 
 /// Checks that `device` gives another user only the secrets to which that user is entitled,
@@ -81,6 +105,7 @@ fn check_share(simulation: &Simulation, device: usize, event: &Event) -> Result<
         return Ok(());
     }
     for (key, _) in keys.iter().filter(|(_, key)| matches!(key, SharedKey::Secret(_))) {
+        check_readmissions(simulation, (device, *group), event, &BTreeSet::from_iter(user))?;
         ensure!(
             user.is_some_and(|user| simulation.history.is_entitled(
                 user,

@@ -46,6 +46,10 @@ impl View {
             && !self.void_events.contains(&grant)
     }
 
+    pub fn is_void(&self, id: Id) -> bool {
+        self.void_events.contains(&id)
+    }
+
     /// Iterates over the removals that end the grant of `user` in the event `grant`.
     pub fn iter_removals(&self, user: Id, grant: Id) -> impl Iterator<Item = Id> {
         self.grants.get(&(user, grant)).into_iter().flat_map(|state| state.removals.iter().copied())

@@ -10,7 +10,8 @@ use std::str::FromStr;
 
 pub(crate) use generate::Generator;
 pub use generate::{
-    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, FIRST_ZONE_SEED,
+    FIRST_BLOCKER_SEED, FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED,
+    FIRST_ZONE_SEED,
 };
 use serde::{Deserialize, Serialize};
 pub use shrink::shrink_scenario;
@@ -148,8 +149,14 @@ pub enum Step {
     Rename { device: usize, group: usize },
     /// Closes a group.
     Close { device: usize, group: usize },
-    /// Readmits every user that the device shows as dropped.
+    /// Readmits every user that the device has as dropped, or as back without a grant.
     Readmit { device: usize, group: usize },
+    /// Restores the messages that members have missed while they were dropped.
+    RestoreGaps { device: usize, group: usize },
+    /// Sets `unsynced_sealing` to `hold` or `allow`.
+    SetUnsyncedSealing { device: usize, group: usize, is_held: bool },
+    /// Stops waiting for the lookups that block the device.
+    OverrideLookups { device: usize, group: usize },
     /// Excludes every sibling but those in `kept`, with the recovery key.
     ResetDevices { device: usize, kept: Vec<usize> },
     /// Sends `count` messages in one call, as replies if there is a `parent` message.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_device::model::{DeviceId, Role, UserId};
+use hoska_device::model::{BlockerKind, DeviceId, Role, UserId};
 use hoska_wire::Topic;
 
 use super::Simulation;
@@ -66,11 +66,16 @@ impl Simulation {
     }
 
     pub(super) fn readmit_users(&mut self, device: usize, group: usize) -> Result<(), Violation> {
-        let Some(view) = self.find_view(device, group).filter(|it| !it.dropped_users.is_empty())
-        else {
+        let Some(view) = self.find_view(device, group) else { return Ok(()) };
+        let topic = self.groups[group];
+        let mut users = view.dropped_users.clone();
+        if let Some(blocker) = self.find_blocker(device, group, BlockerKind::RevertedExclusion) {
+            // Until that is decided, the device grants nobody else.
+            users = blocker.user_ids.iter().map(|user| Id(user.0)).collect();
+        }
+        if users.is_empty() {
             return Ok(());
-        };
-        let (topic, users) = (self.groups[group], &view.dropped_users);
+        }
         users.iter().for_each(|&user| self.record_regrant(device, topic, user));
         let ids = Vec::from_iter(users.iter().map(|user| UserId(user.0)));
         let outcome =
@@ -112,13 +117,13 @@ impl Simulation {
     }
 
     /// Records a grant of a former member, which may read the drafts from before it.
-    fn record_regrant(&mut self, device: usize, group: Id, user: Id) {
+    pub(super) fn record_regrant(&mut self, device: usize, group: Id, user: Id) {
         let call = GrantCall { device, group, user, message_indexes: BTreeSet::new() };
         self.expectations.grant_calls.push(call);
     }
 
     /// Counts an accepted call as `name`, and checks the view of its device afterwards.
-    fn check_effect(
+    pub(super) fn check_effect(
         &mut self,
         name: &'static str,
         (device, group): (usize, usize),

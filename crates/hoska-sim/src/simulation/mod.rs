@@ -1,6 +1,7 @@
 //! Performs steps in the world, and runs the checkers on what devices report.
 
 mod administration;
+mod blockers;
 mod devices;
 mod faults;
 mod observe;
@@ -134,6 +135,11 @@ impl Simulation {
             Step::Rename { device, group } => self.rename_group(device, group),
             Step::Close { device, group } => self.close_group(device, group),
             Step::Readmit { device, group } => self.readmit_users(device, group),
+            Step::RestoreGaps { device, group } => self.restore_gaps(device, group),
+            Step::SetUnsyncedSealing { device, group, is_held } => {
+                self.set_unsynced_sealing(device, group, is_held)
+            }
+            Step::OverrideLookups { device, group } => self.override_lookups(device, group),
             Step::ResetDevices { device, kept } => self.reset_devices(device, &kept),
             Step::Send { device, group, count, parent, is_urgent } => {
                 self.send_messages(device, group, count, parent, is_urgent)
@@ -168,14 +174,7 @@ impl Simulation {
                 break;
             }
         }
-        update_deadlines(self);
-        let end_time = self.get_time() + MAX_FINAL_DELAY;
-        while self.get_time() < end_time
-            && (has_open_deadlines(self) || expectations::check_synced_state(self).is_err())
-        {
-            self.perform(Step::Wait(1000))?;
-        }
-        check::check_final_state(self)?;
+        self.wait_for_final_state()?;
         self.check_deadlines()?;
         self.summary.count("simulated seconds", self.get_time().as_secs());
         for log in self.world.relays.iter().map(|relay| &relay.overload_log) {
@@ -185,6 +184,18 @@ impl Simulation {
         }
         self.summary.trace_hash = self.world.trace.get_hash();
         Ok(self.summary.clone())
+    }
+
+    /// Waits until nothing is due, and makes the final checks.
+    pub(crate) fn wait_for_final_state(&mut self) -> Result<(), Violation> {
+        update_deadlines(self);
+        let end_time = self.get_time() + MAX_FINAL_DELAY;
+        while self.get_time() < end_time
+            && (has_open_deadlines(self) || expectations::check_synced_state(self).is_err())
+        {
+            self.perform(Step::Wait(1000))?;
+        }
+        check::check_final_state(self)
     }
 
     fn wait(&mut self, duration: Duration) -> Result<(), Violation> {

@@ -110,6 +110,7 @@ impl Simulation {
             self.records[device].record_sent_report(Id(entry.event_id.0), &mut self.history);
             self.observe_entry(device, entry)?;
         }
+        self.records[device].record_effective_removals(&self.history);
         if status.unsaved > 0 || previous.unsaved > 0 {
             self.observe_operations(device)?;
         }

@@ -45,6 +45,8 @@ pub struct Record {
     withdrawn_causes: BTreeSet<(Id, Id, Id)>,
     /// The `Removal` notices that it has received.
     removal_reports: BTreeSet<Id>,
+    /// The removals that have ended a creator's original grant in its view after some commit.
+    pub effective_removals: BTreeSet<Id>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
     /// The accepted additions, promotions and readmissions that are still in its outbox.
@@ -85,6 +87,7 @@ impl Record {
             drop_causes: BTreeSet::new(),
             withdrawn_causes: BTreeSet::new(),
             removal_reports: BTreeSet::new(),
+            effective_removals: BTreeSet::new(),
             grant_calls: Vec::new(),
             queued_grants: Vec::new(),
         }
@@ -126,6 +129,15 @@ impl Record {
                         && sender.user != user
                         && !history.can_remove(&view, sender.user, user))
             })
+    }
+
+    /// Call it after each commit.
+    pub fn record_effective_removals(&mut self, history: &History) {
+        for (&topic, events) in &self.control_events {
+            let creator = history.get_control(topic).author.user;
+            self.effective_removals
+                .extend(history.evaluate_view(events).iter_removals(creator, topic));
+        }
     }
 
     /// Returns whether a member of `topic` has been removed, and nobody else has added it again.

@@ -219,6 +219,11 @@ impl<'a> Recipient<'a> {
         let (simulation, record) = (self.simulation, self.get_record());
         let (history, control_ids) = (&simulation.history, &simulation.deadlines.control_ids);
         let call = &simulation.sends[index];
+        let view =
+            record.control_events.get(&call.group).map(|events| history.evaluate_view(events));
+        if view.is_some_and(|view| view.is_held) && !self.can_get_evidence() {
+            return None;
+        }
         let mut deadline =
             self.compute_seal_deadline(get_ready_time(simulation, self.device, index))?;
         let ids = control_ids.get(&call.group).into_iter().flatten();
@@ -228,6 +233,15 @@ impl<'a> Recipient<'a> {
             }
         }
         Some(deadline)
+    }
+
+    /// Returns whether the network is whole, and the device reaches all listed relays but one.
+    fn can_get_evidence(&self) -> bool {
+        let world = &self.simulation.world;
+        let direct_count = self.paths.iter().filter(|path| path.nodes.len() == 1).count();
+        world.network.partition.is_none()
+            && world.network.cut.is_none()
+            && direct_count + 1 >= world.operator.count_relays_in_service()
     }
 
     /// Returns whether the device or a relay that it reaches has `event`.

@@ -58,7 +58,7 @@ impl Generator {
     }
 
     /// Chooses a device of another member, and returns whether that user is an admin.
-    fn choose_target(
+    pub(super) fn choose_target(
         &mut self,
         simulation: &Simulation,
         device: usize,

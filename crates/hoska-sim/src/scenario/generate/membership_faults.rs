@@ -7,10 +7,10 @@ use super::Generator;
 use crate::Simulation;
 use crate::scenario::{CrashKind, LinkProfile, Misbehavior, Node, Step};
 
-const MAX_DEVICE_COUNT: usize = 10;
+pub(super) const MAX_DEVICE_COUNT: usize = 10;
 const SLOW_LINK: LinkProfile = LinkProfile::from_kilobits(30, 30, 150);
 /// Enough for an event to be saved and delivered while nothing fails.
-const SETTLE_DELAY: Step = Step::Wait(1500);
+pub(super) const SETTLE_DELAY: Step = Step::Wait(1500);
 
 impl Generator {
     /// A device misses the messages and grants of another, and then revokes it, removes it or leaves.
@@ -110,7 +110,7 @@ impl Generator {
     }
 
     /// Chooses a user that `device` has never seen in `group`, or queues the creation of one.
-    fn choose_joiner(
+    pub(super) fn choose_joiner(
         &mut self,
         simulation: &Simulation,
         device: usize,
@@ -127,6 +127,6 @@ impl Generator {
     }
 }
 
-fn create_send(device: usize, group: usize, count: usize) -> Step {
+pub(super) fn create_send(device: usize, group: usize, count: usize) -> Step {
     Step::Send { device, group, count, parent: None, is_urgent: false }
 }

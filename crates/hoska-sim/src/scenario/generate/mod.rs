@@ -1,6 +1,7 @@
 //! Draws random steps that are possible in the current state of a simulation.
 
 mod administration;
+mod blockers;
 mod faults;
 mod membership_faults;
 mod operations;
@@ -80,6 +81,14 @@ const ZONE_DRAWERS: [(Drawer, u32); 4] = [
     (Generator::draw_long_wait, 4),
 ];
 
+/// Like [`DRAWERS`], for the histories that block drafts, and the calls that decide about those.
+const BLOCKER_DRAWERS: [(Drawer, u32); 4] = [
+    (Generator::draw_creator_return, 4),
+    (Generator::draw_concurrent_addition, 6),
+    (Generator::draw_sealing_setting, 3),
+    (Generator::draw_remedy, 8),
+];
+
 /// Seeds from this one on enable every kind of relay fault, so that those overlap.
 pub const FIRST_RELAY_FAULT_SEED: u64 = 1_000_000_000;
 
@@ -91,6 +100,9 @@ pub const FIRST_MEMBERSHIP_FAULT_SEED: u64 = 3_000_000_000;
 
 /// Seeds from this one on have seven to twelve relays in zones instead, of which two or a zone fail.
 pub const FIRST_ZONE_SEED: u64 = 4_000_000_000;
+
+/// Seeds from this one on enable the membership faults, and those that block drafts.
+pub const FIRST_BLOCKER_SEED: u64 = 5_000_000_000;
 
 pub struct Generator {
     pub setup: Setup,
@@ -107,7 +119,8 @@ impl Generator {
     pub fn new(seed: u64) -> Self {
         // The world has its own generator, so that a replay of the steps makes the same draws.
         let mut rng = StdRng::seed_from_u64(!seed);
-        let (relay_count, zone_count) = match seed >= FIRST_ZONE_SEED {
+        let has_zones = (FIRST_ZONE_SEED..FIRST_BLOCKER_SEED).contains(&seed);
+        let (relay_count, zone_count) = match has_zones {
             true => (rng.random_range(7..=12), rng.random_range(3..=4)),
             false => (rng.random_range(3..=5), 1),
         };
@@ -133,11 +146,12 @@ impl Generator {
             .iter_mut()
             .for_each(|(_, weight)| *weight *= [0, 0, 0, 1, 1, 3][rng.random_range(0..6)]);
         drawers.push((Self::draw_send, 20));
-        if seed >= FIRST_ZONE_SEED {
+        if has_zones {
             drawers.extend(ZONE_DRAWERS);
         } else if seed >= FIRST_MEMBERSHIP_FAULT_SEED {
             drawers.extend(MEMBERSHIP_FAULT_DRAWERS);
             drawers.extend(ADMINISTRATION_DRAWERS);
+            drawers.extend(BLOCKER_DRAWERS.into_iter().filter(|_| seed >= FIRST_BLOCKER_SEED));
         } else if seed >= FIRST_OVERLOAD_SEED {
             drawers.extend(OVERLOAD_DRAWERS.map(|(draw, _)| (draw, 3)));
             drawers.push((Self::draw_long_wait, 3));

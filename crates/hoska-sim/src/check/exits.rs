@@ -1,0 +1,138 @@
+//! Every blocker has an exit, and an admin can restore what a member has missed.
+//!
+//! After the final checks, connected admins make the calls that their devices offer. A draft whose
+//! remedy has been applied must then be sealed, have failed, or show another blocker.
+
+use std::collections::BTreeSet;
+
+use hoska_device::model::{BlockerKind, GroupDetails, Role};
+use hoska_wire::Topic;
+
+use super::membership_gaps::count_missed_messages;
+use super::reachability::list_sides;
+use super::{DELIVERY_TIMEOUT, ensure};
+use crate::model::Id;
+use crate::scenario::Step;
+use crate::{Simulation, Summary, Violation};
+
+/// Checks the exits, and adds their counts to the `summary` of the finished run.
+pub fn check_exits(
+    simulation: &mut Simulation,
+    mut summary: Summary,
+) -> Result<Summary, Violation> {
+    let devices =
+        BTreeSet::from_iter(list_sides(simulation).into_iter().flat_map(|side| side.devices));
+    for group in 0..simulation.groups.len() {
+        for &device in &devices {
+            for index in Vec::from_iter(simulation.records[device].iter_drafts()) {
+                if simulation.sends[index].group == simulation.groups[group] {
+                    check_draft(simulation, &devices, (device, group), index, &mut summary)?;
+                }
+            }
+        }
+        check_restoration(simulation, &devices, group, &mut summary)?;
+    }
+    simulation.check_deadlines()?;
+    Ok(summary)
+}
+
+fn check_draft(
+    simulation: &mut Simulation,
+    devices: &BTreeSet<usize>,
+    (device, group): (usize, usize),
+    index: usize,
+    summary: &mut Summary,
+) -> Result<(), Violation> {
+    let (id, _) = simulation.records[device].operations[&index];
+    let Some(blocker) = simulation.engine(device).get_operation(id)?.blocker else { return Ok(()) };
+    let user = simulation.records[device].author.user;
+    let admins = list_admins(simulation, devices, simulation.groups[group]);
+    let find_remedy = |(device, details): (usize, GroupDetails)| {
+        let own_kind = details.summary.sealing_blocker.map(|it| it.kind);
+        let is_offered = match blocker.kind {
+            BlockerKind::Dropped => {
+                own_kind.is_none() && details.dropped_users.iter().any(|it| it.user_id.0 == user.0)
+            }
+            BlockerKind::RevertedExclusion => {
+                let admin = simulation.records[device].author.user;
+                own_kind == Some(blocker.kind) && blocker.user_ids.iter().all(|it| it.0 != admin.0)
+            }
+            _ => false,
+        };
+        is_offered.then_some(Step::Readmit { device, group })
+    };
+    let Some(remedy) = admins.into_iter().find_map(find_remedy) else {
+        summary.count(
+            &format!("drafts that await an absent member or a successor group: {:?}", blocker.kind),
+            1,
+        );
+        return Ok(());
+    };
+    apply_remedy(simulation, remedy.clone())?;
+    let operation = simulation.engine(device).get_operation(id)?;
+    ensure!(
+        operation.blocker.as_ref().is_none_or(|it| it.kind != blocker.kind),
+        BlockerHasExit,
+        "after {remedy:?}, message {index} on device {device} is still {operation:?}"
+    );
+    summary.count(&format!("blockers that a call has ended: {:?}", blocker.kind), 1);
+    Ok(())
+}
+
+/// Checks that no connected member has a gap once an admin that can read its messages has restored all.
+fn check_restoration(
+    simulation: &mut Simulation,
+    devices: &BTreeSet<usize>,
+    group: usize,
+    summary: &mut Summary,
+) -> Result<(), Violation> {
+    let topic = simulation.groups[group];
+    for (device, details) in list_admins(simulation, devices, topic) {
+        if details.summary.sealing_blocker.is_some()
+            || list_gaps(simulation, device, topic).is_empty()
+        {
+            continue;
+        }
+        apply_remedy(simulation, Step::RestoreGaps { device, group })?;
+        let gaps = list_gaps(simulation, device, topic);
+        ensure!(
+            gaps.is_empty(),
+            GapIsRestored,
+            "device {device} has restored all members, and these still lack messages: {gaps:?}"
+        );
+        summary.count("restorations that have closed every gap", 1);
+    }
+    Ok(())
+}
+
+/// Lists the members that have missed a message which `device` has applied.
+fn list_gaps(simulation: &Simulation, device: usize, topic: Id) -> Vec<Id> {
+    let (record, history) = (&simulation.records[device], &simulation.history);
+    let counts = count_missed_messages(history, topic, &record.control_events[&topic], |id| {
+        record.is_applied(id)
+    });
+    counts.into_keys().collect()
+}
+
+fn apply_remedy(simulation: &mut Simulation, remedy: Step) -> Result<(), Violation> {
+    simulation.perform(remedy)?;
+    simulation.perform(Step::Wait(DELIVERY_TIMEOUT.as_millis() as u64))?;
+    simulation.wait_for_final_state()
+}
+
+/// Lists those of `devices` that show themselves as admins of the open group `topic`.
+fn list_admins(
+    simulation: &mut Simulation,
+    devices: &BTreeSet<usize>,
+    topic: Id,
+) -> Vec<(usize, GroupDetails)> {
+    let find_details = |&device: &usize| {
+        let user = simulation.records[device].author.user;
+        let details = simulation.engine(device).get_group(Topic(topic.0)).ok()?;
+        let is_admin =
+            details.members.iter().any(|it| it.user_id.0 == user.0 && it.role == Role::Admin);
+        (is_admin && details.summary.is_member && !details.summary.is_closed)
+            .then_some((device, details))
+    };
+    devices.iter().filter_map(find_details).collect()
+}
