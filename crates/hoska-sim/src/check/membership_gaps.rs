@@ -16,7 +16,7 @@ pub fn count_gaps(simulation: &mut Simulation) {
 }
 
 /// Returns, for each member by `events`, the number of selected messages to which it is not entitled,
-/// and whose keys would have it as dropped if they followed one of its grants.
+/// and whose keys would have it as dropped if they followed one of its grants that no removal has ended.
 pub fn count_missed_messages(
     history: &History,
     topic: Id,
@@ -30,17 +30,18 @@ pub fn count_missed_messages(
             *message_counts.entry(key).or_default() += 1;
         }
     }
-    let mut missed_counts = BTreeMap::new();
-    for &user in &history.evaluate_view(events).members {
+    let (view, mut missed_counts) = (history.evaluate_view(events), BTreeMap::new());
+    for &user in &view.members {
+        let grants = Vec::from_iter(events.iter().copied().filter(|&id| {
+            history.get_control(id).grants(user)
+                && view.iter_removals(user, id).all(|it| view.is_void(it))
+        }));
         for (&key, count) in &message_counts {
-            let mut grants = events.iter().map(|&id| history.get_control(id));
-            let is_missed = !history.is_entitled(user, key, events)
-                && grants.any(|grant| {
-                    let view =
-                        || history.evaluate_view(&(&grant.past | &history.get_control(key).past));
-                    grant.grants(user) && view().dropped_users.contains(&user)
-                });
-            if is_missed {
+            let is_dropped = |&grant: &Id| {
+                let past = &history.get_control(grant).past | &history.get_control(key).past;
+                history.evaluate_view(&past).dropped_users.contains(&user)
+            };
+            if !history.is_entitled(user, key, events) && grants.iter().any(is_dropped) {
                 *missed_counts.entry(user).or_default() += count;
             }
         }

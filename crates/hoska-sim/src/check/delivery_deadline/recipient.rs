@@ -200,14 +200,21 @@ impl<'a> Recipient<'a> {
         invitations.filter_map(|&(id, _)| self.get_deadline(Item::Event(id))).min()
     }
 
-    /// Only a member can share a key, and promise 5 forbids it once it knows of a revocation.
+    /// Only a member can share a key, and promise 5 forbids it once it knows of a revocation, and
+    /// forbids a secret after a removal.
     fn compute_share_deadline(&self, key: Item, topic: Id) -> Option<Deadline> {
-        let Self { simulation, .. } = self;
+        let (simulation, author) = (self.simulation, self.get_record().author);
         let deadline = self.compute_earliest_deadline(None, |node| {
             let Node::Device(source) = node else { return None };
-            let revoked_devices = &simulation.records[source].revoked_devices;
+            let record = &simulation.records[source];
+            let is_removed = || {
+                let removals =
+                    simulation.history.list_reverted_removals(&record.control_events[&topic]);
+                matches!(key, Item::ContentKey(_))
+                    && removals.iter().any(|(_, user)| *user == author.user)
+            };
             let time = find_completion_time(simulation, source, key)
-                .filter(|_| !revoked_devices.contains(&self.get_record().author.device))?;
+                .filter(|_| !record.revoked_devices.contains(&author.device) && !is_removed())?;
             Some(time.max(self.find_join_time(topic, source)?))
         })?;
         Some(deadline.max(self.compute_key_deadline(topic, |_| true)?))
