@@ -120,16 +120,20 @@ fn check_members(
         "device {device} shows (name, is_closed, dropped_users) = {shown:?}; expected {expected:?}"
     );
     let is_live = view.roster.contains(&record.author) && !record.is_cut_off();
+    let is_connected = connected.iter().any(|other| std::ptr::eq(*other, record));
     let is_correct = match details.summary.membership {
         Membership::Member => is_live,
-        Membership::Dropped => record.is_dropped(history, topic),
+        // Without a relay, the device cannot fetch the events that would refute a member's report.
+        Membership::Dropped => {
+            record.is_dropped(history, topic)
+                || (!is_connected && record.has_unverified_report(history, topic))
+        }
         // A lookup or an introduction can show the revocation, and neither is an applied event.
         Membership::DeviceRevoked => history.was_ever_cut_off(record.author),
         Membership::Removed => !is_live || is_reported_removed,
         // Saved removals bind a device that a reset has reactivated, and may be under the keys since
         // its exclusion. Without a relay, it cannot know that there are none.
         Membership::DevicePending => {
-            let is_connected = connected.iter().any(|other| std::ptr::eq(*other, record));
             !is_live
                 || history.was_ever_cut_off(record.author)
                     && (!is_connected

@@ -107,8 +107,8 @@ fn check_restoration(
 
 /// Lists the members that have missed a message which `device` has applied.
 fn list_gaps(simulation: &Simulation, device: usize, topic: Id) -> Vec<Id> {
-    let (record, history) = (&simulation.records[device], &simulation.history);
-    let counts = count_missed_messages(history, topic, &record.control_events[&topic], |id| {
+    let record = &simulation.records[device];
+    let counts = count_missed_messages(simulation, topic, &record.control_events[&topic], |id| {
         record.is_applied(id)
     });
     counts.into_keys().collect()

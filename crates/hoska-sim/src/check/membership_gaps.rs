@@ -2,27 +2,29 @@
 
 use std::collections::BTreeMap;
 
+use super::expectations::was_saved_first;
 use crate::Simulation;
-use crate::model::{Body, EventSet, History, Id};
+use crate::model::{Body, EventSet, Id};
 
 /// Adds the gaps of every group to the summary.
 pub fn count_gaps(simulation: &mut Simulation) {
-    for &topic in &simulation.groups {
+    for topic in simulation.groups.clone() {
         let events = simulation.history.list_control_events(topic);
-        let counts = count_missed_messages(&simulation.history, topic, &events, |_| true);
+        let counts = count_missed_messages(simulation, topic, &events, |_| true);
         simulation.summary.count("members with a membership gap", counts.len() as u64);
         simulation.summary.count("messages missed in membership gaps", counts.values().sum());
     }
 }
 
 /// Returns, for each member by `events`, the number of selected messages to which it is not entitled,
-/// and whose keys would have it as dropped if they followed one of its grants that no removal has ended.
+/// and whose keys would have it as dropped if they followed one of its grants that should stand.
 pub fn count_missed_messages(
-    history: &History,
+    simulation: &Simulation,
     topic: Id,
     events: &EventSet,
     is_selected: impl Fn(Id) -> bool,
 ) -> BTreeMap<Id, u64> {
+    let history = &simulation.history;
     let mut message_counts = BTreeMap::<Id, u64>::new();
     for event in history.iter_events().filter(|event| event.topic == topic && is_selected(event.id))
     {
@@ -34,6 +36,8 @@ pub fn count_missed_messages(
     for &user in &view.members {
         let grants = Vec::from_iter(events.iter().copied().filter(|&id| {
             history.get_control(id).grants(user)
+                && (!view.is_void(id)
+                    || history.find_event(id).is_some_and(|it| was_saved_first(simulation, it)))
                 && view.iter_removals(user, id).all(|it| view.is_void(it))
         }));
         for (&key, count) in &message_counts {

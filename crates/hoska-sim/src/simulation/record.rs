@@ -159,6 +159,17 @@ impl Record {
         })
     }
 
+    /// Returns whether a report names a head that the device lacks, and was true for its sender.
+    pub fn has_unverified_report(&self, history: &History, topic: Id) -> bool {
+        self.removal_reports.iter().filter_map(|id| history.report_sources.get(id)).any(
+            |(_, events)| {
+                events.contains(&topic)
+                    && !events.iter().all(|&id| self.is_applied(id))
+                    && !history.evaluate_view(events).members.contains(&self.author.user)
+            },
+        )
+    }
+
     /// Lists the live senders of the reports with an unapplied head whose events, together with this
     /// device's, leave its user no member. The flag is true if they leave it dropped.
     fn list_true_reports(&self, history: &History, topic: Id) -> Vec<(Author, bool)> {

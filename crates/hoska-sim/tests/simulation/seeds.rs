@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use hoska_sim::scenario::{
-    FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED, FIRST_ZONE_SEED,
-    Scenario,
+    FIRST_BLOCKER_SEED, FIRST_MEMBERSHIP_FAULT_SEED, FIRST_OVERLOAD_SEED, FIRST_RELAY_FAULT_SEED,
+    FIRST_ZONE_SEED, Scenario,
 };
 use hoska_sim::{Promise, Summary, Verbosity, Violation, run_scenario, run_seed};
 
@@ -29,6 +29,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         (FIRST_OVERLOAD_SEED, 20),
         (FIRST_MEMBERSHIP_FAULT_SEED, 30),
         (FIRST_ZONE_SEED, 10),
+        (FIRST_BLOCKER_SEED, 20),
     ];
     for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
         let (_, result) = run_seed(seed, Verbosity::Silent);
@@ -36,6 +37,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     }
     for name in [
         "calls refused by a full disk",
+        "changes of unsynced_sealing",
         "deadlines checked",
         "decryptions that must fail",
         "decryptions that must succeed",
@@ -60,6 +62,13 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
     ] {
         assert!(total.get_count(name) > 0, "no seed has exercised `{name}`");
     }
+}
+
+#[test]
+fn readmission_of_a_returned_creator_releases_the_blocked_draft() {
+    let text = include_str!("regressions/creator-returns-by-an-exported-revocation.jsonl");
+    let summary = run_scenario(&text.parse().unwrap(), Verbosity::Silent).unwrap();
+    assert_eq!(summary.get_count("blockers that a call has ended: RevertedExclusion"), 1);
 }
 
 #[test]

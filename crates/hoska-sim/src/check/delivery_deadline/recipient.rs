@@ -226,9 +226,12 @@ impl<'a> Recipient<'a> {
         let (simulation, record) = (self.simulation, self.get_record());
         let (history, control_ids) = (&simulation.history, &simulation.deadlines.control_ids);
         let call = &simulation.sends[index];
-        let view =
-            record.control_events.get(&call.group).map(|events| history.evaluate_view(events));
-        if view.is_some_and(|view| view.is_held) && !self.can_get_evidence() {
+        let view = history.evaluate_view(record.control_events.get(&call.group)?);
+        // Only a member can admit a device that is not live.
+        let is_from_member = |path: &Path| matches!(path.nodes[0], Node::Device(source) if view.roster.contains(&simulation.records[source].author) && !simulation.records[source].is_cut_off());
+        if (view.is_held && !self.can_get_evidence())
+            || !(view.roster.contains(&record.author) || self.paths.iter().any(is_from_member))
+        {
             return None;
         }
         let mut deadline =

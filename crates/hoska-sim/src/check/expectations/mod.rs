@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use self::calls::{Exclusion, ExclusionKind, GrantCall};
 use self::relay_faults::RelayFaults;
-pub use self::saved_events::check_mark;
+pub use self::saved_events::{check_mark, was_saved_first};
 use self::secrecy::Reconnections;
 pub use self::secrecy::{check_secrecy, record_message, record_reconnection};
 use super::reachability::list_sides;

@@ -109,6 +109,11 @@ fn may_be_dropped(
     lacks_ratifier || list_later_exclusions(simulation, grant).into_iter().flatten().any(was_hidden)
 }
 
+/// Returns whether `event` was saved before each exclusion that affects it, of which there is one.
+pub fn was_saved_first(simulation: &Simulation, event: &Event) -> bool {
+    list_later_exclusions(simulation, event).is_some()
+}
+
 /// Lists the exclusions that affect the author of `event` or of a grant before it. Returns `None`
 /// unless there is one, each began after that event or grant was saved, and since then at most one
 /// relay has been faulty.
