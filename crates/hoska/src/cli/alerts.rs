@@ -68,9 +68,26 @@ fn list_alerts(client: &Client, groups: &[GroupSummary]) -> Result<Vec<String>, 
 
 fn list_group_alerts(group: &GroupSummary) -> Vec<Option<String>> {
     let (name, id) = (&group.name, abbreviate_id(group.group_id));
-    let GroupSummary { dropped_count, restored_count, .. } = *group;
+    let GroupSummary { dropped_count, absence_count, restored_count, .. } = *group;
     let OutboxCounts { failed_count, failed_change_count, .. } = group.outbox;
+    // A dropped user and a necessary upgrade have their own alerts.
+    let is_other_cause = group.membership != Membership::Dropped && !group.needs_upgrade;
+    let blocker = group.sealing_blocker.as_ref().filter(|_| is_other_cause);
     vec![
+        blocker.and_then(SealingBlocker::to_warning).map(|cause| {
+            format!(
+                "your messages to {name:?} are NOT GOING OUT: {cause}. See `hoska group show {id}`."
+            )
+        }),
+        (absence_count > 0).then(|| {
+            format!(
+                "{name:?} has members who missed messages: {absence_count}. See `hoska group show \
+                 {id}`, then run `hoska group restore {id}`."
+            )
+        }),
+        group.has_absence.then(|| {
+            format!("you may have missed messages in {name:?}. An admin can restore them.")
+        }),
         (group.membership == Membership::Dropped).then(|| {
             format!(
                 "your messages to {name:?} are NOT GOING OUT, and you receive none. Your \
@@ -136,8 +153,8 @@ pub fn note_group_remarks(group: &GroupDetails, output: Output) {
     for member in group.members.iter().filter(|it| group.members_with_absence.contains(&it.user_id))
     {
         output.print_note(format!(
-            "{:?} lacks the messages from the time when that user was dropped. An admin can share \
-             them with `hoska group readmit {id} {}`.",
+            "{:?} missed messages while that membership was undecided. An admin can share them with \
+             `hoska group readmit {id} {}`, which may include messages from before the addition.",
             member.name,
             abbreviate_id(member.user_id)
         ));

@@ -10,6 +10,7 @@ use hoska::client::Client;
 use hoska_device::model::*;
 
 use super::alerts::{note_alerts, note_group_alerts, note_group_remarks};
+use super::blockers::{BlockerCommand, format_blocker};
 use super::connection::{Connection, DataDirectory};
 use super::direct::note_other_direct_groups;
 use super::input::read_recovery_key;
@@ -103,6 +104,8 @@ pub enum GroupCommand {
         #[arg(value_enum, ignore_case = true)]
         role: RoleArgument,
     },
+    #[command(flatten)]
+    Blocker(BlockerCommand),
     /// Rename a group
     Rename {
         #[command(flatten)]
@@ -229,6 +232,7 @@ impl GroupCommand {
             Self::Rename { group, name } => {
                 group.apply_change(output, |client, group_id| client.rename_group(group_id, name))
             }
+            Self::Blocker(command) => command.run(output),
             Self::Close(group) => group.apply_change(output, Client::close_group),
             Self::Leave { group, successor, close, recovery_key } => {
                 let recovery_key = recovery_key.then(|| read_recovery_key(output)).transpose()?;
@@ -261,7 +265,7 @@ impl GroupArgument {
     }
 
     /// Calls `change`, and prints the group's new state.
-    fn apply_change(
+    pub fn apply_change(
         &self,
         output: Output,
         change: impl FnOnce(&Client, GroupId) -> Result<(), Error>,
@@ -300,6 +304,7 @@ fn format_details(group: &GroupDetails) -> impl Iterator<Item = String> {
         .chain(dropped_users)
         .chain(queued_changes)
         .chain(group.queued_rename.as_ref().map(format_queued_rename))
+        .chain(format_blocker(group))
 }
 
 fn format_queued_rename(QueuedRename { name, error }: &QueuedRename) -> String {

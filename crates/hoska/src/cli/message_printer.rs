@@ -12,6 +12,8 @@ use serde::Serialize;
 use super::output::{Output, abbreviate_id, print_json_lines, print_lines};
 use super::standard_output::check_open;
 
+pub const UNSYNCED_REMARK: &str = "sent without a check for removals";
+
 /// Prints messages with the names of their authors.
 pub struct MessagePrinter<'a> {
     client: &'a Client,
@@ -135,6 +137,7 @@ fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
         urgent.then(|| "urgent".to_owned()),
         message.has_urgent_mark.then(|| format!("not dismissed: {}", message.event_id)),
         after_removal.then(|| "may have been sent after the author's removal".to_owned()),
+        message.sealed_unsynced.then(|| UNSYNCED_REMARK.to_owned()),
         follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),
         location.map(format_location),

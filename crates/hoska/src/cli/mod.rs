@@ -2,6 +2,7 @@
 
 mod alerts;
 mod bidirectional;
+mod blockers;
 mod cluster;
 mod connection;
 mod daemon;

@@ -6,13 +6,14 @@ use clap::Args;
 use hoska::Error;
 use hoska::api::operations::OperationList;
 use hoska_device::model::{MAX_PAGE_LENGTH, Operation, OperationId};
+use jiff::tz::TimeZone;
 
 use super::connection::DataDirectory;
 use super::destination::Destination;
 use super::direct::list_conversation_groups;
 use super::files::write_file;
 use super::groups::GroupArgument;
-use super::message_printer::format_location;
+use super::message_printer::{UNSYNCED_REMARK, format_location, format_time};
 use super::output::{Output, format_variant};
 
 #[derive(Args)]
@@ -77,7 +78,11 @@ pub fn format_operation(operation: &Operation) -> String {
         Some(format_variant(&operation.state)),
         Some(format!("operation {operation_id}")),
         event_id.map(|event_id| format!("event {event_id}")),
-        operation.error.clone(),
+        operation.error.clone().or(operation.blocker.as_ref().map(|it| it.message.clone())),
+        operation.sealed_unsynced.then(|| {
+            let last_sync = operation.last_sync_ms.map(|it| format_time(&TimeZone::system(), it));
+            format!("{UNSYNCED_REMARK} (last check: {})", last_sync.as_deref().unwrap_or("unknown"))
+        }),
         operation.urgent.then(|| "urgent".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),
         location.map(format_location),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska::api::groups::CreatedGroup;
 use hoska::{Error, ErrorCode};
-use hoska_device::model::{GroupDetails, GroupId, NewGroup, Role, UserId};
+use hoska_device::model::{BlockerKind, GroupDetails, GroupId, NewGroup, Role, UserId};
 
 use super::alerts::note_alerts;
 use super::connection::Connection;
@@ -42,7 +42,8 @@ fn describe_refusal(group: &GroupDetails, own_user_id: Option<UserId>) -> &'stat
     }
 }
 
-/// Creates a group with the name and the members of `group_id`, except `omitted_members`.
+/// Creates a group with the name and the members of `group_id`, except `omitted_members` and a
+/// removed creator who is back.
 pub fn create_successor(
     connection: &Connection,
     group_id: GroupId,
@@ -53,6 +54,9 @@ pub fn create_successor(
     let omitted_ids = omitted_members.iter().map(|it| find_member(connection, group_id, it));
     let mut omitted_ids = omitted_ids.collect::<Result<BTreeSet<_>, _>>()?;
     omitted_ids.extend(connection.get_identity()?.user_id);
+    let blocker = group.summary.sealing_blocker.iter();
+    let reverted = blocker.filter(|it| it.kind == BlockerKind::RevertedExclusion);
+    omitted_ids.extend(reverted.flat_map(|it| &it.user_ids));
     let members = group.members.iter().filter(|member| !omitted_ids.contains(&member.user_id));
     let successor_id = connection.create_group(&NewGroup {
         name: group.summary.name.clone(),

@@ -81,6 +81,12 @@ impl ExportCommand {
         drop(progress);
         // The drafts of such groups are not in the file.
         note_alerts(&connection, output)?;
+        for group in connection.list_groups()?.iter().filter(|it| it.outbox.queued_count > 0) {
+            let (count, name) = (group.outbox.queued_count, &group.name);
+            output.print_note(format!(
+                "WARNING: the file lacks queued messages to {name:?}: {count}"
+            ));
+        }
         let summary = format!("Exported {event_count} events. Continue with --after {sequence}.");
         if destination.is_stdout() {
             output.print_note(summary);

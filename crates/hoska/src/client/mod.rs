@@ -5,6 +5,7 @@ mod compositions;
 mod files;
 mod invitees;
 mod reading;
+mod sealing;
 mod storage;
 mod transport;
 mod wait;

@@ -3,7 +3,7 @@
 use hoska_device::model::*;
 
 use crate::support::command::{run_command, run_json};
-use crate::support::{DeviceExt, Fixture, OFFLINE};
+use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, wait_until};
 
 #[test]
 fn remove_everywhere_lists_the_groups_that_keep_the_user_and_fails() {
@@ -72,4 +72,55 @@ fn successor_has_the_members_that_are_not_left_out() {
     bob.import_from(&alice);
     assert_eq!(bob.list_member_names(successor_id), ["alice", "bob"]);
     assert_eq!(bob.get_group(successor_id).unwrap().predecessor, Some(group_id));
+}
+
+#[test]
+fn held_send_names_its_exit_and_is_labelled_once_it_leaves_unsynced() {
+    let fixture = Fixture::start(2);
+    let alice = fixture.start_user("alice", OFFLINE);
+    alice.create_group_with("Shelter", &[]);
+    let run = |arguments: &[&str]| run_command(&alice.data_directory, arguments);
+    run(&["group", "set-unsynced-sealing", "Shelter", "hold"]).expect_success();
+    let send = run(&["send", "Shelter", "secret"]);
+    assert!(send.stderr.contains("NOT GOING OUT"), "{send:?}");
+    let export = run(&["export", "-"]);
+    assert!(export.stderr.contains("lacks queued messages"), "{export:?}");
+    let details = run(&["group", "show", "Shelter"]).expect_success();
+    assert!(
+        details.contains("[1 queued]") && details.contains("set-unsynced-sealing"),
+        "{details}"
+    );
+    run(&["group", "override-lookups", "Shelter"]).expect_failure(3, "nothing waits");
+
+    run(&["group", "set-unsynced-sealing", "Shelter", "allow"]).expect_success();
+    alice.seal_drafts();
+    for command in ["read", "outbox"] {
+        let text = run(&[command, "Shelter"]).expect_success();
+        assert!(text.contains("sent without a check for removals"), "{text}");
+    }
+}
+
+#[test]
+fn admin_is_prompted_to_restore_the_messages_that_a_member_has_missed() {
+    let fixture = Fixture::start(3);
+    let [mut alice, mut bob] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
+    let dana = fixture.start_user("dana", ONLINE);
+    let group_id = alice.create_group_with("Shelter", &[]);
+    alice.add_members(group_id, vec![bob.get_contact()], Role::Admin).unwrap();
+    bob.import_from(&alice);
+    alice.remove_member(group_id, bob.get_user_id(), None).unwrap();
+    alice.send_text(group_id, "missed");
+    alice.seal_drafts();
+    bob.restart(ONLINE).unwrap();
+    bob.add_members(group_id, vec![dana.get_contact()], Role::Member).unwrap();
+    bob.wait_until_all_saved();
+    alice.restart(ONLINE).unwrap();
+    for (device, alert) in [(&alice, "hoska group restore"), (&dana, "may have missed messages")] {
+        wait_until(alert, || {
+            run_command(&device.data_directory, &["status"]).stderr.contains(alert)
+        });
+    }
+    assert!(dana.list_texts(group_id).is_empty());
+    run_command(&alice.data_directory, &["group", "restore", "Shelter"]).expect_success();
+    dana.wait_for_text(group_id, "missed");
 }

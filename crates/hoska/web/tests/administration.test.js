@@ -79,8 +79,8 @@ testEachScreen("a dropped user whom a stale admin has promoted is listed", async
   const page = await openConversationPage(fixture, amina);
   await clickButton(page, "Members");
   const row = page.getByRole("list", { name: "Missed messages" }).getByRole("listitem");
-  await row.filter({ hasText: "Dana" }).getByRole("button", { name: "Readmit" }).click();
-  await clickButton(page, "Readmit");
+  await row.filter({ hasText: "Dana" }).getByRole("button", { name: "Restore" }).click();
+  await clickButton(page, "Restore");
   await row.waitFor({ state: "detached" });
 
   await dana.importFrom(amina);

@@ -226,6 +226,30 @@ export class Api {
     await this.#request("PUT", `groups/${groupId}/name`, { name });
   }
 
+  /**
+   * @param {string} groupId
+   * @param {Model.GroupDetails["unsynced_sealing"]} setting
+   */
+  async setUnsyncedSealing(groupId, setting) {
+    await this.#request("PUT", `groups/${groupId}/unsynced-sealing`, { unsynced_sealing: setting });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string[]} userIds
+   */
+  async overrideLookups(groupId, userIds) {
+    await this.#request("POST", `groups/${groupId}/override-lookups`, { user_ids: userIds });
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {string} userId
+   */
+  async dismissAbsence(groupId, userId) {
+    await this.#request("DELETE", `groups/${groupId}/absences/${userId}`);
+  }
+
   /** @param {string} groupId */
   async closeGroup(groupId) {
     await this.#request("POST", `groups/${groupId}/close`);

@@ -12,6 +12,16 @@
  */
 
 /**
+ * Why a group's messages stay queued.
+ * @typedef {object} SealingBlocker
+ * @property {"unsynced" | "incomplete_lookup" | "unopened_key" | "reverted_exclusion" | "undecided_exclusion" | "pending" | "dropped" | "upgrade_required"} kind
+ * @property {string[]} user_ids
+ * @property {string[]} device_ids
+ * @property {boolean} is_held Whether only the group's setting keeps it.
+ * @property {string} message
+ */
+
+/**
  * @typedef {object} GroupSummary
  * @property {string} group_id
  * @property {string} name
@@ -21,6 +31,9 @@
  * @property {boolean} is_closed
  * @property {boolean} needs_upgrade
  * @property {number} dropped_count Zero unless the user is an admin.
+ * @property {number} absence_count Zero unless the user is an admin.
+ * @property {boolean} has_absence
+ * @property {SealingBlocker | null} sealing_blocker
  * @property {number} restored_count
  * @property {number} unread_count
  * @property {number} last_sequence
@@ -37,7 +50,7 @@
 /** @typedef {{user_id: string, name: string, role: Member["role"] | null, is_removal: boolean, error: string | null}} QueuedChange */
 /** @typedef {{name: string, error: string | null}} QueuedRename */
 /** @typedef {{name: string, contacts: string[], direct: boolean, predecessor?: string}} NewGroup */
-/** @typedef {GroupSummary & {predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
+/** @typedef {GroupSummary & {unsynced_sealing: "allow" | "hold", predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */
@@ -67,6 +80,7 @@
  * @property {string | null} text
  * @property {string | null} parent
  * @property {boolean} after_removal
+ * @property {boolean} sealed_unsynced
  * @property {boolean} follows_gap
  * @property {number} sent_at_ms
  * @property {boolean} urgent

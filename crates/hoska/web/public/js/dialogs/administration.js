@@ -1,8 +1,8 @@
-/** @file Renames, closes and leaves a group, and changes roles. */
+/** @file Renames, closes and leaves a group, and changes its setting and roles. */
 
 import { createElement } from "../dom.js";
 import { abbreviateId, formatUserName } from "../format.js";
-import { createField } from "../views/widgets.js";
+import { createCheckboxRow, createField } from "../views/widgets.js";
 import { createGroupLabel, openConfirmation, openFormDialog } from "./dialog.js";
 
 /** @import {Member} from "../model.js" */
@@ -22,6 +22,30 @@ export function openRenameDialog(store, groupId) {
     { title: "Rename the group", submitLabel: "Save", submit },
     createGroupLabel(store, groupId),
     createField("Group name", input),
+  );
+}
+
+/**
+ * @param {Store} store
+ * @param {string} groupId
+ */
+export async function openUnsyncedSealingDialog(store, groupId) {
+  const checked = (await store.api.getGroup(groupId)).unsynced_sealing === "hold";
+  const checkbox = createElement("input", { type: "checkbox", checked });
+  const submit = async () => {
+    if (checkbox.checked === checked) return;
+    await store.api.setUnsyncedSealing(groupId, checkbox.checked ? "hold" : "allow");
+    await store.reload();
+  };
+  const text =
+    "A device that cannot reach relays may not know of a removal. If it sends anyway, the " +
+    "removed person can read the message.";
+  const detail = "Nobody in this group can then send over a local network or by file alone.";
+  openFormDialog(
+    { title: "Sending without relays", submitLabel: "Save", submit },
+    createGroupLabel(store, groupId),
+    createElement("p", {}, text),
+    createCheckboxRow("Wait for relays", detail, checkbox),
   );
 }
 

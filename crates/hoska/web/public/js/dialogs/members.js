@@ -14,6 +14,7 @@ import {
   confirmLeave,
   confirmRoleChange,
   openRenameDialog,
+  openUnsyncedSealingDialog,
 } from "./administration.js";
 import { ContactPicker } from "./contact-picker.js";
 import {
@@ -72,6 +73,7 @@ export function openMembersDialog(store, groupId) {
   const adminButtons = [
     addButton,
     createButton("Rename", () => openRenameDialog(store, groupId)),
+    createButton("Sending without relays", () => openUnsyncedSealingDialog(store, groupId)),
     createButton("Close the group", () => confirmClosure(store, groupId)),
   ];
   const leaveButton = createButton("Leave the group", () => confirmLeave(store, groupId));

@@ -107,11 +107,12 @@ function createTransferSection(store, runInDialog) {
       saveFile(events, `hoska-${new Date().toISOString().slice(0, 10)}.ndjson`);
       const detail =
         "The browser saves it. Copy it to the stick, and eject that before you pull it.";
+      await store.reload();
       const title = `Exported ${formatSize(events.size)}`;
       const groups = store.conversations.flatMap((conversation) => conversation.groups);
       const isIncomplete = groups
         .filter((it) => !it.is_closed)
-        .some((it) => it.membership === "dropped" || it.needs_upgrade || it.restored_count > 0);
+        .some((it) => it.queued_count > 0 || it.restored_count > 0);
       if (isIncomplete) {
         const remark = "It lacks your queued messages where they are not going out.";
         return { key, tone: "warning", title, detail: `${remark} ${detail}` };

@@ -17,6 +17,7 @@ import { createGroupLabel, openDialog, openFormDialog } from "./dialog.js";
 const MIN_REFRESH_INTERVAL_MS = 100;
 const ACCOMPLICE_WARNING =
   "Check who added them: somebody whom a stolen device added is dropped too.";
+const RESTORATION_WARNING = "Restoring may also show them messages from before they were added.";
 
 export class PendingMembers {
   #store;
@@ -45,6 +46,22 @@ export class PendingMembers {
   #absenceRows = new KeyedList(this.#absenceList, (/** @type {AbsenceRow} */ row) =>
     this.#renderAbsence(row),
   );
+  /** @type {Member[]} */
+  #absentMembers = [];
+  #restoreAllButton = createButton("Restore all", () =>
+    this.#confirmRestoration(this.#absentMembers),
+  );
+  #absenceSection = createBox(
+    "stack",
+    createElement("h3", {}, "Missed messages"),
+    createBox(
+      "hint",
+      `They missed messages while their membership was undecided. ${RESTORATION_WARNING}`,
+    ),
+    this.#absenceList,
+    createBox("actions is-leading", this.#restoreAllButton),
+  );
+  #holdNote = createBox("hint", "This group sends only while relays confirm its members.");
   #queuedList = createElement("ul", { ariaLabel: "Queued changes" });
   #queuedRows = new KeyedList(this.#queuedList, (/** @type {QueuedRow} */ row) =>
     this.#renderQueued(row),
@@ -57,9 +74,10 @@ export class PendingMembers {
     "div",
     { hidden: true },
     this.#droppedSection,
-    this.#absenceList,
+    this.#absenceSection,
     this.#queuedList,
     this.#renameList,
+    this.#holdNote,
   );
 
   /** Reads the group again. Queued changes make no feed entries, so the store does not keep them. */
@@ -79,16 +97,18 @@ export class PendingMembers {
   async #refresh() {
     const conversation = this.#store.findConversation(this.#groupId);
     if (!conversation) return;
-    const { members, members_with_absence, dropped_users, queued_changes, queued_rename } =
-      await this.#store.api.getGroup(this.#groupId);
+    const group = await this.#store.api.getGroup(this.#groupId);
+    const { members, members_with_absence, dropped_users, queued_changes, queued_rename } = group;
     const isAdmin = members.some(
       ({ user_id, role }) => user_id === this.#store.ownUserId && role === "admin",
     );
+    this.#absentMembers = members.filter(({ user_id }) => members_with_absence.includes(user_id));
     this.#absenceRows.update(
-      members
-        .filter(({ user_id }) => members_with_absence.includes(user_id))
-        .map((member) => ({ ...member, key: member.user_id, canDecide: isAdmin })),
+      this.#absentMembers.map((member) => ({ ...member, key: member.user_id, canDecide: isAdmin })),
     );
+    this.#restoreAllButton.hidden = !isAdmin || this.#absentMembers.length < 2;
+    this.#absenceSection.hidden = this.#absentMembers.length === 0;
+    this.#holdNote.hidden = group.unsynced_sealing !== "hold";
     const canDecide = conversation.groups.some(
       (group) => group.group_id === this.#groupId && group.dropped_count > 0,
     );
@@ -102,7 +122,7 @@ export class PendingMembers {
     this.#readmitAllButton.hidden = !canDecide || dropped_users.length < 2;
     this.#droppedSection.hidden = dropped_users.length === 0;
     const rowCount = dropped_users.length + members_with_absence.length + queued_changes.length;
-    this.element.hidden = rowCount === 0 && !queued_rename;
+    this.element.hidden = rowCount === 0 && !queued_rename && this.#holdNote.hidden === true;
     this.#renameRows.update(queued_rename ? [{ ...queued_rename, key: "rename" }] : []);
   }
 
@@ -153,15 +173,32 @@ export class PendingMembers {
 
   /** @param {AbsenceRow} row */
   #renderAbsence(row) {
+    const dismiss = async () => {
+      await this.#store.api.dismissAbsence(this.#groupId, row.user_id);
+      await this.#store.reload();
+    };
+    const className = "link-button";
     return createElement(
       "li",
       { className: "list-row is-wrapping" },
       createAvatar(row.user_id, row.name),
-      createLines(createText("", row.name), "Was dropped, and lacks the messages of that time"),
+      createLines(createText("", row.name), abbreviateId(row.user_id)),
       row.canDecide &&
-        createButton("Readmit", () => this.#confirmReadmission([row]), {
-          className: "link-button",
-        }),
+        createButton("Restore", () => this.#confirmRestoration([row]), { className }),
+      row.canDecide && createButton("Ignore", dismiss, { className }),
+    );
+  }
+
+  /**
+   * It names the users that the dialog has shown, because the device's list can grow meanwhile.
+   * @param {Member[]} users
+   */
+  #confirmRestoration(users) {
+    const title = `Restore messages for ${formatCount(users.length, "person", "people")}?`;
+    openFormDialog(
+      { title, submitLabel: "Restore", submit: () => this.#readmitUsers(users) },
+      createGroupLabel(this.#store, this.#groupId),
+      createElement("p", {}, `They get the messages that they have missed. ${RESTORATION_WARNING}`),
     );
   }
 

@@ -21,13 +21,17 @@ export function createSuccessorButton(store, groupId) {
  * @param {string} groupId
  */
 async function openSuccessorDialog(store, groupId) {
-  const { name, direct, members } = await store.api.getGroup(groupId);
+  const { name, direct, members, sealing_blocker } = await store.api.getGroup(groupId);
+  const removedIds = sealing_blocker?.kind === "reverted_exclusion" ? sealing_blocker.user_ids : [];
   const choices = members
     .filter(({ user_id }) => user_id !== store.ownUserId)
     .toSorted((a, b) => a.name.localeCompare(b.name))
     .map((member) => ({
       member,
-      checkbox: createElement("input", { type: "checkbox", checked: true }),
+      checkbox: createElement("input", {
+        type: "checkbox",
+        checked: !removedIds.includes(member.user_id),
+      }),
     }));
   const submit = () => {
     const chosen = choices.filter(({ checkbox }) => checkbox.checked);
@@ -36,7 +40,8 @@ async function openSuccessorDialog(store, groupId) {
   };
   const text =
     "The new group has the same name, and you are its admin. Queued messages stay in the old " +
-    "one. This device may not know of a recent removal, so untick anyone who should not read on.";
+    "one, so copy them and leave it. " +
+    "This device may not know of a recent removal, so untick anyone who should not read on.";
   openFormDialog(
     { title: "Start a successor group", submitLabel: "Create", submit },
     createGroupLabel(store, groupId),

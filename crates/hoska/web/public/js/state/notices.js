@@ -8,7 +8,7 @@ import { formatCount, formatError } from "../format.js";
 
 /**
  * @typedef {object} Notice
- * @property {"connection" | "expired" | "missed" | "identity" | "admin" | "imports" | "transfer" | "storage" | Missing["reason"]} key
+ * @property {"connection" | "expired" | "missed" | "identity" | "admin" | "absence" | "lookup" | "imports" | "transfer" | "storage" | Missing["reason"]} key
  * @property {"good" | "busy" | "warning" | "danger"} tone
  * @property {string} title
  * @property {string} detail
@@ -248,7 +248,7 @@ export function describeImportReport({ accepted, duplicate, invalid, is_verified
  * @returns {Notice[]}
  */
 export function describeIdentity(identity) {
-  const detail = identity?.warning;
+  const detail = identity?.warning && formatError(identity.warning);
   return detail ? [{ key: "identity", tone: "danger", title: "Check your devices", detail }] : [];
 }
 
@@ -260,4 +260,24 @@ export function describeMissingAdmin({ members, canSend, isDirect }) {
   if (!canSend || isDirect || members.some(({ role }) => role === "admin")) return [];
   const detail = "Nobody can change its members until its most senior member connects.";
   return [{ key: "admin", tone: "warning", title: "This group has no admin", detail }];
+}
+
+/**
+ * @param {GroupSummary[]} groups
+ * @returns {Notice[]}
+ */
+export function describeAbsence(groups) {
+  if (!groups.some((group) => group.has_absence)) return [];
+  const detail = "Your membership was undecided for a while. An admin can restore them.";
+  return [{ key: "absence", tone: "warning", title: "You may have missed messages", detail }];
+}
+
+/**
+ * @param {GroupSummary} group
+ * @returns {Notice[]}
+ */
+export function describeLookup({ sealing_blocker: blocker }) {
+  if (blocker?.kind !== "incomplete_lookup" || blocker.is_held) return [];
+  const detail = "Messages wait until relays confirm that none of their devices is revoked.";
+  return [{ key: "lookup", tone: "busy", title: "Checking a new member", detail }];
 }

@@ -1,6 +1,7 @@
 /** @file The open conversation: its header, notices, timeline and composer. */
 
 import { hasErrorCode, isUnanswered } from "../api.js";
+import { openBlockerDialog } from "../dialogs/blocker.js";
 import { openDialog } from "../dialogs/dialog.js";
 import { openMembersDialog } from "../dialogs/members.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
@@ -15,9 +16,11 @@ import { saveFile } from "../files.js";
 import { abbreviateId, formatCount } from "../format.js";
 import {
   MEMBERSHIP_TEXTS,
+  describeAbsence,
   describeConnection,
   describeHeld,
   describeIdentity,
+  describeLookup,
   describeMissed,
   describeMissingAdmin,
   describeStorage,
@@ -94,6 +97,10 @@ export class ConversationView {
         element.append(createButton("Free space", () => openStorageDialog(store)));
       if (notice.key === "admin")
         element.append(createSuccessorButton(store, this.#thread.conversation.id));
+      if (notice.key === "lookup")
+        element.append(
+          createButton("Review", () => openBlockerDialog(store, this.#thread.conversation.id)),
+        );
       return element;
     });
     const membershipNote = createBox("");
@@ -170,6 +177,8 @@ export class ConversationView {
       ...describeStorage(this.#store.health),
       ...describeHeld(missing),
       ...describeMissed(groups),
+      ...describeAbsence(groups),
+      ...describeLookup(groups[0]),
       ...describeMissingAdmin(this.#thread.conversation),
     ];
     this.#notices.update(isRoutine ? gaps : [connection, ...gaps]);

@@ -48,6 +48,9 @@ const STATE_LABELS = {
   failed: ["alert", "Failed", "Cannot be sent"],
 };
 
+const UNSYNCED_TEXT =
+  "Relays had not confirmed the members, so someone whose removal had not arrived can read it.";
+
 /**
  * @param {Row} row
  * @param {RowActions} actions
@@ -89,6 +92,12 @@ function renderMessage(row, actions) {
     progress?.error &&
       progress.state === "sealed" &&
       createBox("hint", `Retrying. ${formatError(progress.error)}`),
+    message.sealed_unsynced &&
+      createElement(
+        "div",
+        { className: "hint", title: UNSYNCED_TEXT },
+        "Sent without a check for removals",
+      ),
     renderFooter(row, actions),
     message.has_urgent_mark &&
       createBox(
