@@ -20,6 +20,14 @@ pub enum BlockerCommand {
     },
     /// Stop waiting for the check of new members; a lost device of theirs may then read new messages
     OverrideLookups(GroupArgument),
+    /// Let members send although this device cannot open some keys; a removed person may then read on
+    DismissKeys {
+        #[command(flatten)]
+        group: GroupArgument,
+        /// The keys' IDs. Without any, it prints the warning and the command to confirm it
+        #[arg(value_name = "KEY")]
+        keys: Vec<EventId>,
+    },
     /// Give members the messages that they missed while their membership was undecided
     ///
     /// That may include messages from before they were added. `hoska group show` lists these members.
@@ -56,6 +64,12 @@ impl BlockerCommand {
                 let error = Error::new(ErrorCode::NotFound, "nothing waits for a lookup");
                 client.override_lookups(group_id, blocker.ok_or(error)?.user_ids)
             }),
+            Self::DismissKeys { group, keys } => group.apply_change(output, |client, group_id| {
+                if keys.is_empty() {
+                    return Err(describe_dismissal(&client.get_group(group_id)?, output));
+                }
+                client.dismiss_keys(group_id, keys)
+            }),
             Self::Restore { group, except } => group.apply_change(output, |client, group_id| {
                 for member in &except {
                     client.dismiss_absence(group_id, find_member(client, group_id, member)?)?;
@@ -66,6 +80,21 @@ impl BlockerCommand {
             }),
         }
     }
+}
+
+/// The user confirms the keys by their IDs, so that no key is dismissed that arrives after the warning.
+fn describe_dismissal(group: &GroupDetails, output: Output) -> Error {
+    if group.unopened_keys.is_empty() {
+        return Error::new(ErrorCode::NotFound, "no unopened key blocks this device");
+    }
+    let keys = Vec::from_iter(group.unopened_keys.iter().map(EventId::to_string)).join(" ");
+    output.print_note(format!(
+        "WARNING: these keys may hide a removal. If you dismiss them, a removed person may read new \
+         messages. Wait for an earlier member to connect if you can. To confirm, run `hoska group \
+         dismiss-keys {} {keys}`.",
+        abbreviate_id(group.summary.group_id)
+    ));
+    Error::invalid_argument("nothing was dismissed, because no KEY was given")
 }
 
 /// Formats the setting, the blocker with its users and devices, and the commands that end it.
@@ -104,6 +133,9 @@ fn list_exits(group: &GroupDetails, blocker: &SealingBlocker) -> impl Iterator<I
                 "another admin's `hoska group readmit {id} {user}` lets the creator stay and read \
                  the queued messages"
             )
+        }),
+        (!group.unopened_keys.is_empty()).then(|| {
+            format!("an admin's `hoska group dismiss-keys {id}` sends anyway, after a warning")
         }),
         blocker.is_held.then(|| {
             format!("an admin's `hoska group set-unsynced-sealing {id} allow` sends without relays")

@@ -1,10 +1,11 @@
 //! The choices that decide when a device seals, and who gets missed messages.
 
-use hoska_device::model::{GroupId, UnsyncedSealing, UserId};
+use hoska_device::model::{EventId, GroupId, UnsyncedSealing, UserId};
 use ureq::http::Method;
 
 use super::Client;
 use crate::Error;
+use crate::api::administration::KeyDismissal;
 use crate::api::sealing::{LookupOverride, Restoration, SealingSetting};
 
 impl Client {
@@ -22,6 +23,12 @@ impl Client {
     pub fn override_lookups(&self, group_id: GroupId, user_ids: Vec<UserId>) -> Result<(), Error> {
         let path = format!("/v1/groups/{group_id}/override-lookups");
         self.0.send_json(Method::POST, &path, &LookupOverride { user_ids }).map(drop)
+    }
+
+    /// Lets members send although they cannot open `keys`, which may hide a removal.
+    pub fn dismiss_keys(&self, group_id: GroupId, keys: Vec<EventId>) -> Result<(), Error> {
+        let path = format!("/v1/groups/{group_id}/dismissed-keys");
+        self.0.send_json(Method::POST, &path, &KeyDismissal { keys }).map(drop)
     }
 
     /// Gives all of `members_with_absence` the messages that they have missed, and returns them.

@@ -124,3 +124,31 @@ fn admin_is_prompted_to_restore_the_messages_that_a_member_has_missed() {
     run_command(&alice.data_directory, &["group", "restore", "Shelter"]).expect_success();
     dana.wait_for_text(group_id, "missed");
 }
+
+#[test]
+fn unopened_keys_are_dismissed_only_by_the_command_that_the_warning_prints() {
+    let fixture = Fixture::start(2);
+    let [alice, bob, eve, fay, dana] =
+        ["alice", "bob", "eve", "fay", "dana"].map(|name| fixture.start_user(name, OFFLINE));
+    let group_id = alice.create_group_with("Shelter", &[&eve, &fay]);
+    alice.add_members(group_id, vec![bob.get_contact()], Role::Admin).unwrap();
+    bob.import_from(&alice);
+    // The second removal is under a key that dana never gets.
+    for target in [&eve, &fay] {
+        bob.remove_member(group_id, target.get_user_id(), None).unwrap();
+    }
+    alice.add_members(group_id, vec![dana.get_contact()], Role::Admin).unwrap();
+    dana.import_from(&alice);
+    dana.import_from(&bob);
+    dana.send_text(group_id, "help");
+    let run = |arguments: &[&str]| run_command(&dana.data_directory, arguments);
+    let details = run(&["group", "show", "Shelter"]).expect_success();
+    assert!(details.contains(&bob.get_device_id().to_string()[..12]), "{details}");
+
+    let warning = run(&["group", "dismiss-keys", "Shelter"]);
+    warning.expect_failure(2, "may hide a removal");
+    let command = warning.stderr.split('`').nth(1).unwrap();
+    run(&Vec::from_iter(command.split(' ').skip(1))).expect_success();
+    alice.import_from(&dana);
+    assert_eq!(alice.list_texts(group_id), ["help"]);
+}

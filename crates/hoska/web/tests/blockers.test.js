@@ -135,3 +135,27 @@ testEachScreen("a lookup is overridden only after a warning", async (fixture) =>
   await page.getByText("Checking a new member").waitFor({ state: "detached" });
   assert.deepEqual(JSON.parse(await stub.evaluate(({ body }) => body)), { user_ids: [user_id] });
 });
+
+testEachScreen("an admin dismisses unopened keys after a warning", async (fixture) => {
+  const { amina, bao, carlos, groupId } = await fixture.startGroup();
+  const [dana, esi] = await fixture.startOfflineDevices(["Dana", "Esi"]);
+  await addMember(amina, groupId, esi);
+  await addMember(amina, groupId, bao, "admin");
+  await bao.importFrom(amina);
+  // The second removal is under a key that Dana never gets.
+  for (const target of [carlos, esi]) await bao.removeMember(groupId, target);
+  await addMember(amina, groupId, dana, "admin");
+  for (const source of [amina, bao]) await dana.importFrom(source);
+  const page = await openConversationPage(fixture, dana);
+  await sendText(page, "Anyone there?");
+  await page.getByText("this device cannot tell who yet").waitFor();
+  await clickButton(page, "Review");
+  const deviceId = (await bao.getIdentity()).device_id;
+  await page.getByRole("dialog").getByText(deviceId.slice(0, 12)).waitFor();
+  await clickButton(page, "Dismiss the keys");
+  await page.getByText("a removed person may read new messages").waitFor();
+  await clickButton(page, "Dismiss the keys");
+  await page.getByText("this device cannot tell who yet").waitFor({ state: "detached" });
+  await amina.importFrom(dana);
+  assert.deepEqual(await listTexts(amina, groupId), ["Anyone there?"]);
+});

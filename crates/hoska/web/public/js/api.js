@@ -250,6 +250,14 @@ export class Api {
     await this.#request("DELETE", `groups/${groupId}/absences/${userId}`);
   }
 
+  /**
+   * @param {string} groupId
+   * @param {string[]} keys
+   */
+  async dismissKeys(groupId, keys) {
+    await this.#request("POST", `groups/${groupId}/dismissed-keys`, { keys });
+  }
+
   /** @param {string} groupId */
   async closeGroup(groupId) {
     await this.#request("POST", `groups/${groupId}/close`);

@@ -12,7 +12,7 @@ import { createSuccessorButton } from "./successor.js";
 /** @import {Store} from "../state/store.js" */
 
 /** @typedef {{key: string, name: string}} UserRow */
-/** @typedef {{key: string, groupId: string, blocker: SealingBlocker | null, users: UserRow[], isAdmin: boolean}} Report */
+/** @typedef {{key: string, groupId: string, blocker: SealingBlocker | null, users: UserRow[], isAdmin: boolean, unopenedKeys: string[]}} Report */
 
 /** @type {Partial<Record<SealingBlocker["kind"], string>>} */
 const USER_HEADINGS = {
@@ -51,7 +51,14 @@ function buildReport(store, group) {
     name: known.find(({ user_id }) => user_id === userId)?.name ?? "Not a member",
   }));
   const isAdmin = members.some((it) => it.user_id === store.ownUserId && it.role === "admin");
-  return { key: "report", groupId: group.group_id, blocker, users, isAdmin };
+  return {
+    key: "report",
+    groupId: group.group_id,
+    blocker,
+    users,
+    isAdmin,
+    unopenedKeys: group.unopened_keys,
+  };
 }
 
 /**
@@ -85,7 +92,7 @@ function renderReport(store, report) {
  * @param {SealingBlocker} blocker
  */
 function listExits(store, report, { kind, user_ids, is_held }) {
-  const { groupId, isAdmin } = report;
+  const { groupId, isAdmin, unopenedKeys } = report;
   /** @type {(label: string, text: string, request: () => Promise<void>) => HTMLElement} */
   const createExit = (label, text, request) => {
     const submit = () => request().then(store.reload);
@@ -107,6 +114,14 @@ function listExits(store, report, { kind, user_ids, is_held }) {
         "Readmit the creator",
         "The creator stays an admin, and reads the queued messages of all members.",
         () => store.api.readmitUsers(groupId, user_ids),
+      ),
+    unopenedKeys.length > 0 &&
+      isAdmin &&
+      createExit(
+        "Dismiss the keys",
+        "These keys may hide a removal. If you dismiss them, a removed person may read new " +
+          "messages. Wait for an earlier member to connect if you can.",
+        () => store.api.dismissKeys(groupId, unopenedKeys),
       ),
     is_held &&
       isAdmin &&
