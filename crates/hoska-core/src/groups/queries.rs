@@ -14,8 +14,8 @@ use crate::identity::recovery::describe_excess_devices;
 use crate::membership::gaps::{list_members_with_gaps, summarize_gaps};
 use crate::membership::reverted_removals::may_be_reverted;
 use crate::messages::composition_table::has_composition;
+use crate::outbox::blocker_reports::report_outbox_blocker;
 use crate::outbox::counts::count_outbox;
-use crate::outbox::permit::Timing;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::BlockerKind;
@@ -74,7 +74,7 @@ impl Engine {
         &mut self,
         group_id: GroupId,
     ) -> Result<Option<SealingBlocker>, Error> {
-        self.transact(|transaction| transaction.find_outbox_blocker(group_id, Timing::AfterSync))
+        self.transact(|transaction| report_outbox_blocker(transaction, group_id))
     }
 
     /// Returns a group with its live members.
@@ -198,7 +198,7 @@ impl Transaction<'_> {
         // The check loads the group, which a list must not do for all.
         let may_be_blocked = self.has_outbox_entries(topic)? || may_be_reverted(&self.gate, topic)?;
         let sealing_blocker = match may_be_blocked {
-            true => self.find_outbox_blocker(topic, Timing::AfterSync)?,
+            true => report_outbox_blocker(self, topic)?,
             false => self.describe_blocker(topic)?,
         };
         let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,

@@ -1,5 +1,6 @@
 //! From a call to signed events that are applied locally and queued for upload.
 
+pub(crate) mod blocker_reports;
 pub(crate) mod control;
 pub(crate) mod counts;
 pub(crate) mod draft_identity;

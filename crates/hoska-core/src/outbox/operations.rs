@@ -5,8 +5,8 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, Topic};
 use rusqlite::Params;
 
+use super::blocker_reports::report_outbox_blocker;
 use super::evidence::find_unsynced_mark;
-use super::permit::Timing;
 use crate::Engine;
 use crate::outbox::drafts::Draft;
 use crate::outbox::operation_states::{IS_UNSAVED, RESTORED, decode_state};
@@ -149,7 +149,7 @@ impl Transaction<'_> {
         let mut queued = operations.iter_mut().filter(is_queued).peekable();
         if let Some(first) = queued.peek() {
             // A draft with a permit is sealed by the next step of work.
-            let blocker = self.find_outbox_blocker(first.group_id, Timing::AfterSync)?;
+            let blocker = report_outbox_blocker(self, first.group_id)?;
             let blocker = blocker.unwrap_or_else(|| {
                 SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new())
             });
