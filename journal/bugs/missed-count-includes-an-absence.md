@@ -8,6 +8,7 @@ No row, rank 3. Status: fixed.
 
 **Fix.** It omits an epoch if the user is entitled to none of its keys. `find_last_missed_epoch` is unchanged, because a cutoff must also cover what its author could not read.
 
-**Left.** Relays count per epoch. An epoch with two concurrent keys, of which the user has one, counts whole.
+**Concurrent keys.** Relays count per epoch, so an epoch with two concurrent keys, of which the user has one, counted whole. No new data was needed: a tombstone's ID starts with
+its key's prefix, so the count subtracts the tombstones of the other key. Only messages that releases without tombstones have expired still count whole.
 
-**Tests.** `missed_count_omits_the_messages_of_an_absence`; `repro/operator/missed_count_includes_an_absence`.
+**Tests.** `missed_count_omits_the_messages_*`; `repro/operator/missed_count_includes_an_absence`.

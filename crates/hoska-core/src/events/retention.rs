@@ -118,8 +118,8 @@ impl Transaction<'_> {
         Ok(false)
     }
 
-    /// Counts the expired messages that the device has not obtained from any source. It omits the
-    /// epochs in which the user may read under none of the keys.
+    /// Counts the expired messages that the device has not obtained from any source. It omits
+    /// those under keys to which the user is not entitled.
     pub fn count_missed_messages(&mut self, topic: Topic) -> Result<u64, Error> {
         let query =
             formatcp!("SELECT epoch, missed_count FROM ({MISSED_COUNTS}) WHERE missed_count > 0");
@@ -130,16 +130,36 @@ impl Transaction<'_> {
             return Ok(0);
         }
         let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        let (counts, mut entitlements) = (BTreeMap::from_iter(rows), BTreeMap::new());
+        let mut counts = BTreeMap::from_iter(rows);
+        let mut entitlements = BTreeMap::<Epoch, BTreeMap<_, bool>>::new();
         for key_id in group.list_keys() {
             if let Some(epoch) = group.get_epoch(key_id).filter(|it| counts.contains_key(it))
                 && let Some(key) = group.get_key_view(key_id)
             {
-                *entitlements.entry(epoch).or_insert(false) |= group.is_entitled(user, &key);
+                *entitlements.entry(epoch).or_default().entry(key_id.key_prefix()).or_default() |=
+                    group.is_entitled(user, &key);
             }
         }
-        let counts = counts.iter().filter(|(epoch, _)| entitlements.get(epoch) != Some(&false));
-        Ok(counts.map(|(_, count)| count).sum())
+        for (epoch, keys) in entitlements {
+            if !keys.values().any(|&is_entitled| is_entitled) {
+                counts.remove(&epoch);
+                continue;
+            }
+            // Relays count per epoch, but a tombstone starts with the prefix of its message's key.
+            let query = formatcp!(
+                "SELECT count(*) FROM tombstones WHERE topic = ?1 AND is_chunk = 0 AND epoch = ?2
+                 AND substr(short_id, 1, length(?3)) = ?3 AND NOT {IS_OBTAINED}"
+            );
+            for (prefix, _) in keys.iter().filter(|(_, is_entitled)| !**is_entitled) {
+                let unreadable_count: Option<u64> =
+                    self.gate
+                        .query_optional(query, (topic.0, epoch, prefix.0), |row| row.get(0))?;
+                counts.entry(epoch).and_modify(|count| {
+                    *count = count.saturating_sub(unreadable_count.unwrap_or(0));
+                });
+            }
+        }
+        Ok(counts.values().sum())
     }
 
     /// Returns the highest epoch that may have such a message. Without tombstones, which earlier

@@ -60,6 +60,30 @@ fn removal_by_an_admin_with_a_late_message_marks_no_expired_message() {
     assert_eq!(alice.get_group(group).unwrap().missed_count, 1);
 }
 
+#[test]
+fn missed_count_omits_the_messages_under_a_concurrent_key_that_the_user_may_not_read() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut carol, mut dave] =
+        ["alice", "bob", "carol", "dave"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+    relay.connect(&mut [&mut alice, &mut bob]);
+    set_retention(&mut carol, &[Some(1)]);
+    for (admin, joiner) in [(&mut alice, &mut carol), (&mut bob, &mut dave)] {
+        admin.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+        admin.send_text(group, "expired");
+        admin.export().into_iter().for_each(|envelope| relay.store(envelope));
+    }
+    let messages = relay.envelopes.iter().filter(|it| it.header().class == Class::Message);
+    let epochs = Vec::from_iter(messages.map(|it| it.header().epoch));
+    assert_eq!(epochs, [epochs[0]; 2]);
+    expire_events(relay, group, Class::Message, &mut carol);
+    relay.connect(&mut [&mut alice, &mut bob, &mut carol]);
+    save_text(relay, group, &mut alice, "merged");
+    relay.connect(&mut [&mut carol]);
+    assert_eq!(carol.get_group(group).unwrap().missed_count, 1);
+}
+
 /// Returns an admin whose late message hides one that an earlier release has deleted, its author,
 /// and a member who has it.
 fn hide_expired_message(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
@@ -146,7 +170,7 @@ fn check_expired_file(has_tombstones: bool) {
 }
 
 #[test]
-fn missed_count_omits_the_messages_of_an_membership_gap() {
+fn missed_count_omits_the_messages_of_a_membership_gap() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut bob]);
