@@ -216,18 +216,23 @@ fn measure_revocations(users: &[User], rng: &mut StdRng) -> Result<()> {
     })
 }
 
-/// Times a change, and what a device evaluates after it, beside `branch_count` unmerged branches. Half
-/// of them add a user, and the others remove one.
-fn measure_branches(users: &[User], branch_count: usize, rng: &mut StdRng) -> Result<()> {
+/// Times a change, and what a device evaluates after it, beside `branch_count` unmerged branches. Each
+/// removes a user, except that every second one adds a user if `has_additions`.
+fn measure_branches(
+    users: &[User],
+    branch_count: usize,
+    has_additions: bool,
+    rng: &mut StdRng,
+) -> Result<()> {
     let creator = users[0].iter_devices().next().ok_or("user has no device")?;
     let observer = users[1].iter_devices().next().ok_or("user has no device")?;
     let contacts: Vec<_> = users[1..].iter().map(|user| user.contact.clone()).collect();
     let (mut history, _) = History::create(creator, &contacts, rng)?;
     let (start, mut branches) = (history.group.clone(), Vec::new());
     for index in 0..branch_count + RUN_COUNT {
-        branches.push(match index % 2 {
-            0 => start.remove_unsynced(creator, contacts[index + 1].log.user_id(), rng)?,
-            _ => start.grant(creator, &[User::generate(3, rng)?.contact], Role::Member, rng)?,
+        branches.push(match has_additions && index % 2 == 1 {
+            false => start.remove_unsynced(creator, contacts[index + 1].log.user_id(), rng)?,
+            true => start.grant(creator, &[User::generate(3, rng)?.contact], Role::Member, rng)?,
         });
     }
     let mut apply_branch = || {
@@ -236,8 +241,8 @@ fn measure_branches(users: &[User], branch_count: usize, rng: &mut StdRng) -> Re
         Ok((history.group.find_merge_duty(observer).is_some(), unaware_count))
     };
     (0..branch_count).try_for_each(|_| apply_branch().map(drop))?;
-    let name = format!("apply a change beside {branch_count} branches");
-    assert_eq!(report(&name, 1, apply_branch)?, (true, 0));
+    let name = format!("apply a change beside {branch_count} branches, additions: {has_additions}");
+    assert_eq!(report(&name, 1, apply_branch)?, (has_additions, 0));
     Ok(())
 }
 
@@ -266,7 +271,9 @@ fn main() -> Result<()> {
         measure_revocations(&users, &mut rng)?;
     }
     if is_selected("branches") {
-        [10, 100].into_iter().try_for_each(|count| measure_branches(&users, count, &mut rng))?;
+        for (branch_count, has_additions) in [(10, false), (100, false), (10, true), (100, true)] {
+            measure_branches(&users, branch_count, has_additions, &mut rng)?;
+        }
     }
     Ok(())
 }
