@@ -31,6 +31,8 @@ counts until its final cutoff, and a blocked device authors no final cutoff. So 
 | A key's proof has every revocation log | Logs of 512 KiB would be in the event twice, and an inflated log would prevent rotations. | 64 KiB. A key whose log does not fit has the exclusion flag instead. |
 | A blocked device authors no ratification | `removed_creator_does_not_stay_after_its_remover_has_left` failed: the creator leaves only after it has ratified its own resignation, and another member's leave blocked it. | It defers only ratifications for a blocking signer, or of a grant that a blocking key follows. |
 | A dismissal names the blocking keys | The forger could put a new key on an authenticated ancestor each time. | It names the authenticated ancestors too. A later removal by a live signer still blocks. |
+| (My own first version) A signer counts unless it has a final cutoff | A user's cutoffs apply to any device ID. So any former member could sign in the name of a user who had just left, and keep admins from cutting that user off. | The signer must be linked. |
+| A blocked device authors no final cutoff | A removed signer could add a key after each dismissal, and would never get its cutoff. | Its events that arrive during the wait still block sends, but no decision. |
 | A reactivated device ignores unopened keys that have a proof | Two tests failed: it showed itself as a member beside a hidden removal. | See [the reactivated device](bugs/revived-device-stays-pending.md). |
 
 Verdicts are stored per event, so a send costs one indexed query, and a block outlasts the expiry of the held events.
@@ -51,4 +53,5 @@ Former members learn which device makes each rotation. A malicious member can bl
 
 - A removal that is saved only after its author's final cutoff blocks nobody. It is void by then, and its target is dropped rather than removed.
 - A device verifies the proofs that arrived before the create event only if their events are still held. Events that a flood has displaced by then are not counted.
+- A former member can sign a false exclusion under an honest key that a joiner cannot open. The joiner then waits until a holder of that key connects.
 - If no holder of the key returns, only a dismissal or a successor group ends the wait.

@@ -90,7 +90,16 @@ delay of 100 ms per roster position let ten devices merge in every second that a
 The table `merged_groups` is gone. The other keys are one per change, 12 before changes that follow another admin's, about 13 by senders and about 16 under cutoffs.
 
 `has_unopened_exclusion` compared all pairs of branches through a cache of four views. Each last key now keeps its roster as a set of ranges, so a change evaluates one view and
-then does one subtraction per branch.
+then does one subtraction per branch. `cargo bench -p hoska-group -- branches` times a change in a group of 690 devices (medians; optimized test profile, loaded machine):
+
+| Branches | Before | After |
+|---|---|---|
+| 10, all removals | 76 ms | 1.0 ms |
+| 100, all removals | 3,800 ms | 1.4 ms |
+| 10, half of them additions | 11 to 17 ms | 1.2 ms |
+| 100, half of them additions | 27 to 29 ms | 1.8 ms |
+
+The second row ran once, because it takes minutes. My first benchmark had only the mixed branches, in which the old search ended at the first pair.
 
 **A ratification without its key.** With the announcements gone, the stored simulation `cutoff-by-an-admin-too-junior-to-ratify` uploaded a ratification and lost its link before the following
 key, with 9 of 16 seeds. The readmitted device had no wrap, and a dropped device requests no keys. I first took that for a late merge. Letting dropped devices request keys would add a broadcast every 5 s

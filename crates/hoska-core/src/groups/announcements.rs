@@ -127,7 +127,13 @@ impl Transaction<'_> {
             let entry = (
                 kind,
                 sender.user,
-                BlockingEvent { id, key_id, signer, is_cause: live_sender.is_some() },
+                BlockingEvent {
+                    id,
+                    key_id,
+                    signer,
+                    is_cause: live_sender.is_some(),
+                    is_late: false,
+                },
             );
             match (kind, live_sender.is_some()) {
                 (EXCLUSION, true) => blocking.push(entry),

@@ -27,6 +27,9 @@ pub struct BlockingEvent {
     pub signer: Author,
     /// Whether the device shows `signer` as a cause of the block.
     pub is_cause: bool,
+    /// Whether it has arrived after a decision about `signer` was deferred. It was then not saved before
+    /// that signer's exclusion.
+    pub is_late: bool,
 }
 
 /// Stores the proof of `envelope`, which is held. Returns true if that may change a verdict.
@@ -69,7 +72,12 @@ pub fn delete_event(gate: &Batch, id: EventId) -> Result<bool, Error> {
 }
 
 /// Judges the rows of `group` again, and returns the logs with a revocation that their proofs have.
-pub fn update_verdicts(gate: &Batch, group: &Group) -> Result<Vec<UserLog>, Error> {
+/// `deferred_users` are the excluded users about whom this device has deferred a decision.
+pub fn update_verdicts(
+    gate: &Batch,
+    group: &Group,
+    deferred_users: &[UserId],
+) -> Result<Vec<UserLog>, Error> {
     let query = "SELECT event FROM unopened_events WHERE topic = ?";
     let rows: Vec<Vec<u8>> = gate.query_all(query, [group.id().0], |row| row.get(0))?;
     if rows.is_empty() {
@@ -85,13 +93,14 @@ pub fn update_verdicts(gate: &Batch, group: &Group) -> Result<Vec<UserLog>, Erro
             gate.get_state(event.key_id)?,
             None | Some(State::Settled(Outcome::Rejected))
         ) {
-            store_verdict(gate, event.id, UnopenedVerdict::default())?;
+            store_verdict(gate, event.id, UnopenedVerdict::default(), false)?;
         } else {
             events.push(event);
         }
     }
     for (event, verdict) in events.iter().zip(group.judge_unopened_events(&events)) {
-        store_verdict(gate, event.id, verdict)?;
+        let is_late = verdict.guarantor.is_some_and(|it| deferred_users.contains(&it.user));
+        store_verdict(gate, event.id, verdict, is_late)?;
     }
     if row_count > MAX_EVENT_COUNT {
         gate.execute(
@@ -111,12 +120,12 @@ pub fn update_verdicts(gate: &Batch, group: &Group) -> Result<Vec<UserLog>, Erro
 
 /// Lists the events that block `topic`, as of the last call of [`update_verdicts`].
 pub fn list_blocking_events(gate: &Batch, topic: Topic) -> Result<Vec<BlockingEvent>, Error> {
-    let query = "SELECT id, key_id, guarantor_user, guarantor_device, is_exclusion
+    let query = "SELECT id, key_id, guarantor_user, guarantor_device, is_exclusion, is_late
                  FROM unopened_events WHERE topic = ? AND is_blocking = 1";
     Ok(gate.query_all(query, [topic.0], |row| {
-        let (id, key_id, user, device, is_cause) = row.try_into()?;
+        let (id, key_id, user, device, is_cause, is_late) = row.try_into()?;
         let signer = Author { user: UserId(user), device: DeviceId(device) };
-        Ok(BlockingEvent { id: EventId(id), key_id: EventId(key_id), signer, is_cause })
+        Ok(BlockingEvent { id: EventId(id), key_id: EventId(key_id), signer, is_cause, is_late })
     })?)
 }
 
@@ -140,12 +149,18 @@ pub fn has_guaranteed_key(gate: &Batch, topic: Topic) -> Result<bool, Error> {
     Ok(gate.has_row(query, [topic.0])?)
 }
 
-fn store_verdict(gate: &Batch, id: EventId, verdict: UnopenedVerdict) -> Result<(), Error> {
+fn store_verdict(
+    gate: &Batch,
+    id: EventId,
+    verdict: UnopenedVerdict,
+    is_late: bool,
+) -> Result<(), Error> {
     let (user, device) = verdict.guarantor.map(|it| (it.user.0, it.device.0)).unzip();
     gate.execute(
-        "UPDATE unopened_events SET guarantor_user = ?2, guarantor_device = ?3, is_blocking = ?4
-         WHERE id = ?1 AND (guarantor_user, guarantor_device, is_blocking) IS NOT (?2, ?3, ?4)",
-        (id.0, user, device, verdict.is_blocking),
+        "UPDATE unopened_events SET guarantor_user = ?2, guarantor_device = ?3, is_blocking = ?4,
+         is_late = ifnull(is_late, ?5) WHERE id = ?1
+         AND (is_late IS NULL OR (guarantor_user, guarantor_device, is_blocking) IS NOT (?2, ?3, ?4))",
+        (id.0, user, device, verdict.is_blocking, is_late),
     )?;
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_base::Error;
 use hoska_base::model::GroupId;
-use hoska_group::Group;
+use hoska_group::{Group, UserId};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use super::unopened_events::{self, BlockingEvent};
@@ -62,7 +62,10 @@ impl Transaction<'_> {
     /// Judges the unopened events of `group`, and takes the revocations that they and the announcements
     /// show. Both bind what this device seals next.
     pub(super) fn evaluate_unopened_events(&mut self, group: &Group) -> Result<(), Error> {
-        let mut logs = unopened_events::update_verdicts(&self.gate, group)?;
+        let query = "SELECT user FROM deferred_ratifications WHERE topic = ?";
+        let deferred_users =
+            self.gate.query_all(query, [group.id().0], |row| row.get(0).map(UserId))?;
+        let mut logs = unopened_events::update_verdicts(&self.gate, group, &deferred_users)?;
         logs.extend(self.list_announced_logs(group)?);
         for log in logs.iter().filter(|log| group.lacks_log_entries(log)) {
             match log.user_id() == self.get_user_id()? {

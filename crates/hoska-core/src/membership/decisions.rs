@@ -118,7 +118,9 @@ impl Transaction<'_> {
         let (mut key_ids, blocking_events) =
             (self.list_unsigned_keys(&group)?, self.list_blocking_events(topic)?);
         let mut deferred_users = Vec::new();
-        if progress > SyncProgress::FilesOnly && !blocking_events.is_empty() {
+        // An excluded signer could otherwise postpone its cutoff for good with further keys.
+        let is_blocked = blocking_events.iter().any(|event| event.is_cause && !event.is_late);
+        if progress > SyncProgress::FilesOnly && is_blocked {
             // A final cutoff could end the block, and a ratification could omit the hidden removal.
             let due = std::mem::take(&mut decisions);
             decisions = group.list_decisions(user, SyncProgress::Control, &distrusted);

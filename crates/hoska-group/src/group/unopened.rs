@@ -112,6 +112,11 @@ impl Group {
         }
         let is_signers = |log: &&UserLog| log.user_id() == proof.signer.user;
         let logs = Vec::from_iter(proof.logs.iter().filter(is_signers).cloned());
+        // A user's cutoffs apply to any device ID, so any former member could sign in its name.
+        let known_logs = self.change_log.iter_known_logs(proof.signer.user).map(|(_, log)| log);
+        if known_logs.chain(&logs).all(|log| log.find_device(proof.signer.device).is_none()) {
+            return false;
+        }
         let changes = self.collect_changes();
         let mut evaluation = Evaluation::new(&self.change_log, &changes, &logs);
         evaluation.find_member_keys(proof.signer).is_some()

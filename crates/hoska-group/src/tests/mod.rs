@@ -1,5 +1,6 @@
 //! Scenarios between named devices, with real cryptography and no I/O.
 
+mod author_proofs;
 mod confidentiality;
 mod convergence;
 mod device;

@@ -131,9 +131,9 @@ fn final_cutoff_ends_the_block_by_a_former_admin_in_either_order_of_arrival() {
     }
 }
 
-#[test]
-fn blocked_admin_authors_no_final_cutoff_for_the_signer_that_it_removes() {
-    let relay = &mut Relay::default();
+/// Returns a group, an admin's laptop that has removed bob, bob, the creator, and the user whom bob has
+/// removed before under a key that the laptop cannot open.
+fn remove_blocking_signer(relay: &mut Relay) -> (GroupId, [Peer; 4]) {
     let [mut alice, mut bob, mut phone, mut mallory] =
         ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
     let group = create_group(relay, &mut alice, &mut [&mut mallory]);
@@ -143,12 +143,18 @@ fn blocked_admin_authors_no_final_cutoff_for_the_signer_that_it_removes() {
     remove_under_own_key(&mut bob, group, &mut mallory);
     upload_export(relay, &mut bob);
     relay.connect(&mut [&mut laptop]);
-    let cutoff_count = count_cutoffs(&mut laptop);
     laptop.remove(group, &mut bob);
     relay.connect(&mut [&mut laptop]);
-    assert_eq!(count_cutoffs(&mut laptop), cutoff_count);
+    (group, [laptop, bob, alice, mallory])
+}
+
+#[test]
+fn blocked_admin_authors_no_final_cutoff_for_the_signer_that_it_removes() {
+    let relay = &mut Relay::default();
+    let (group, [mut laptop, mut bob, mut alice, mut mallory]) = remove_blocking_signer(relay);
+    assert_eq!(count_cutoffs(&mut laptop), 0);
     check_draft_waits(relay, group, bob.get_user_id(), [&mut laptop, &mut alice, &mut mallory]);
-    assert!(count_cutoffs(&mut laptop) > cutoff_count);
+    assert!(count_cutoffs(&mut laptop) > 0);
 }
 
 #[test]
@@ -186,6 +192,29 @@ fn dismissal_spares_a_removal_that_arrives_after_the_warning() {
     carol.dismiss_keys(group, &shown_keys).unwrap();
     let keys = list_unopened_keys(&mut carol, group);
     assert!(!keys.is_empty() && keys.iter().all(|key| !shown_keys.contains(key)));
+}
+
+#[test]
+fn removed_signer_cannot_postpone_its_final_cutoff_with_further_keys() {
+    let relay = &mut Relay::default();
+    let (group, [mut laptop, mut bob, ..]) = remove_blocking_signer(relay);
+    let mut hide_removal = |relay: &mut Relay, name: &str| {
+        let mut target = Peer::create_user(name);
+        bob.add_members(group, &[target.get_contact()], Role::Member).unwrap();
+        bob.remove(group, &mut target);
+        upload_export(relay, &mut bob);
+    };
+    // The first dismissal lets the cutoff follow. The others cover the keys that it lists as unread.
+    for name in ["first", "second", "third"] {
+        let shown_keys = list_unopened_keys(&mut laptop, group);
+        hide_removal(relay, name);
+        laptop.deliver(relay.envelopes.clone());
+        laptop.dismiss_keys(group, &shown_keys).unwrap();
+        relay.connect(&mut [&mut laptop]);
+    }
+    hide_removal(relay, "fourth");
+    save_text(relay, group, &mut laptop, "help");
+    assert_eq!(laptop.get_texts(group), ["help"]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ CREATE TABLE unopened_events (
     guarantor_user   BLOB,              -- this and the next two columns are an UnopenedVerdict
     guarantor_device BLOB,
     is_blocking      INTEGER NOT NULL DEFAULT 0,
+    is_late          INTEGER,           -- see BlockingEvent; NULL before the first verdict
     event            BLOB NOT NULL      -- UnopenedEvent
 ) STRICT;
 CREATE INDEX unopened_events_by_topic ON unopened_events (topic, is_blocking);
