@@ -29,11 +29,30 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(10);
 impl Transaction<'_> {
     /// Schedules the review of an exclusion that this device has just made.
     pub(crate) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
-        self.gate.execute("REPLACE INTO reviews VALUES (?, 1, 1, 0)", [topic.0])?;
+        // A series of exclusions would restart the round that the outbox waits for again and again.
+        let synced_topics = &self.memory.synced_topics;
+        let is_deferred = synced_topics.contains(&self.memory.get_inbox())
+            && !synced_topics.contains(&topic)
+            && !self.memory.changes.stale_topics.contains(&topic)
+            && self.has_outbox_entries(topic)?;
+        self.gate.execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
         self.memory.history_deadlines.remove(&topic);
         // It counts as unsaved until a sync, because newer members may need a merging key to open it.
         self.require_rotation(topic)?;
-        self.request_fresh_sync(topic);
+        self.memory.groups_with_work.insert(topic);
+        if !is_deferred {
+            self.request_fresh_sync(topic);
+        }
+        Ok(())
+    }
+
+    /// Starts the review that has let a running round finish. Call it when the outbox has had its turn.
+    pub(crate) fn resume_local_review(&mut self, topic: Topic) -> Result<(), Error> {
+        let update = "UPDATE reviews SET is_due = 1 WHERE topic = ? AND is_local AND NOT is_due";
+        if self.gate.execute(update, [topic.0])? > 0 {
+            self.require_rotation(topic)?;
+            self.request_fresh_sync(topic);
+        }
         Ok(())
     }
 

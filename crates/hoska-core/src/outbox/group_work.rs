@@ -101,6 +101,7 @@ impl Transaction<'_> {
         };
         if !keeps_work {
             self.memory.groups_with_work.remove(&topic);
+            self.resume_local_review(topic)?;
         }
         Ok(())
     }

@@ -196,3 +196,30 @@ fn lookup_that_relays_cannot_complete_marks_messages_or_holds_the_grant() {
         );
     }
 }
+
+#[test]
+fn further_removal_lets_the_round_for_the_outbox_finish_and_is_reviewed_after_a_new_one() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    alice.finish_sync(group);
+    let restarts_round = |alice: &mut Peer| alice.take_changes().stale_topics.contains(&group);
+    let count_cutoffs = |alice: &mut Peer| {
+        alice.count_feed_entries(|entry| {
+            let mut changes = entry.membership.iter().flat_map(|event| &event.changes);
+            changes.any(|change| change.action == MembershipAction::Cutoff)
+        })
+    };
+    alice.remove(group, &mut bob);
+    assert!(restarts_round(&mut alice));
+    alice.queue_draft(group, build_message("waiting"));
+    alice.remove(group, &mut carol);
+    assert!(!restarts_round(&mut alice));
+
+    alice.mark_synced(group);
+    alice.set_history_confirmed(group, true);
+    alice.finish_work();
+    assert_eq!(alice.get_texts(group), ["waiting"]);
+    assert_eq!((restarts_round(&mut alice), count_cutoffs(&mut alice)), (true, 0));
+    alice.finish_sync(group);
+    assert_eq!(count_cutoffs(&mut alice), 1);
+}
