@@ -1,10 +1,8 @@
 //! Concurrent and backdated changes. The final check tries every device's keys on every ciphertext.
 
 use hoska_device::model::OperationState;
-use hoska_device::sync::store::SyncStore;
 use hoska_sim::scenario::Node::{Device, Relay};
 use hoska_sim::scenario::{CrashKind, Direction, Setup, Step};
-use hoska_wire::Envelope;
 
 use crate::support::Run;
 
@@ -248,14 +246,7 @@ fn filled_revocation_inbox_delays_no_addition() {
     let mut run = Run::start(4, 2);
     run.apply(Step::LinkDevice(2));
     run.wait(3000);
-    let inboxes = [2, 4].map(|device| run.engine(device).get_inbox());
-    let mut envelopes = run.export_events(2).unwrap().into_iter();
-    let log = envelopes.find(|envelope| !inboxes.contains(&envelope.topic())).unwrap();
-    let pad =
-        |byte| Envelope::parse([&log.bytes()[..], &[byte; 32 << 10]].concat().into()).unwrap();
-    let notices = Vec::from_iter((0..64).map(pad));
-    run.import(3, &notices);
-    run.wait(5000);
+    run.fill_revocation_inbox(2, 3, 64);
     run.restart_on_2g(0);
     run.wait(10_000);
     run.grant(0, 2);

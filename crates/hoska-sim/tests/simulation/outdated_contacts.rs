@@ -1,6 +1,9 @@
 //! Grants with a contact from before a revocation. The removal check decides what can be decrypted.
 
-use hoska_sim::scenario::{CrashKind, Misbehavior, Node, Setup, Step};
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use hoska_sim::scenario::{CrashKind, LinkProfile, Misbehavior, Node, Setup, Step};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -149,6 +152,32 @@ fn connected_admin_finds_the_revocation_despite_one_fault() {
         }
         let checked_count = run.finish().get_count("revoked devices that a grant must exclude");
         assert_eq!(checked_count, 1);
+    }
+}
+
+#[test]
+fn relay_that_hides_a_revocation_does_not_end_the_lookup_of_a_filled_inbox() {
+    for seed in 0..8 {
+        let setup = Setup { seed, relay_count: 3, untrusted_relay: Some(0), ..Setup::default() };
+        let mut run = start_run_with(&setup);
+        run.remove(CREATOR, LAPTOP);
+        run.wait(1000);
+        run.fill_revocation_inbox(LAPTOP, CREATOR, 12);
+        revoke_phone(&mut run);
+        run.wait(3000);
+        [CREATOR, LAPTOP].into_iter().for_each(|device| run.apply(Step::Destroy(device)));
+        run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
+        let rate = NonZeroU32::new(100_000).unwrap();
+        let link = LinkProfile {
+            downlink_bytes_per_second: rate,
+            uplink_bytes_per_second: rate,
+            delay_ms: 150,
+        };
+        run.apply(Step::SetLink(Node::Device(ADMIN), Some(link)));
+        run.wait(5000);
+        run.grant(ADMIN, PHONE);
+        run.wait_at_most(Duration::from_secs(60), |run| run.is_in_roster(ADMIN, 0, LAPTOP));
+        assert!(!run.is_in_roster(ADMIN, 0, PHONE), "seed {seed}");
     }
 }
 

@@ -3,7 +3,9 @@
 use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
+use hoska_device::Admission;
 use hoska_device::model::{EventState, MAX_PAGE_LENGTH, Message, OperationState, Order, Status};
+use hoska_device::sync::Precondition;
 use hoska_sim::scenario::{CrashKind, LinkProfile, Node, Scenario, Setup, Step};
 use hoska_sim::{Simulation, Summary, Verbosity};
 use hoska_wire::Envelope;
@@ -162,6 +164,23 @@ impl Run {
     #[track_caller]
     pub fn import(&mut self, device: usize, envelopes: &[Envelope]) {
         self.import_events(device, envelopes).unwrap();
+    }
+
+    /// Has `uploader` save `count` notices of 32 KiB in the revocation inbox of the user of `device`,
+    /// which must have linked a sibling.
+    pub fn fill_revocation_inbox(&mut self, device: usize, uploader: usize, count: u8) {
+        let contact = self.engine(device).get_identity().unwrap().contact.unwrap();
+        let Precondition::Lookups(inboxes) =
+            Admission::parse(&[contact]).unwrap().to_precondition()
+        else {
+            unreachable!()
+        };
+        let mut envelopes = self.export_events(device).unwrap().into_iter();
+        let log = envelopes.find(|envelope| envelope.topic() == inboxes[0].topic()).unwrap();
+        let pad =
+            |byte| Envelope::parse([&log.bytes()[..], &[byte; 32 << 10]].concat().into()).unwrap();
+        self.import(uploader, &Vec::from_iter((0..count).map(pad)));
+        self.wait(5000);
     }
 
     pub fn get_status(&mut self, device: usize) -> Status {

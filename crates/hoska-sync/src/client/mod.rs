@@ -220,7 +220,7 @@ impl Client {
             self.freshness.get_deadline(now),
             self.request_time,
             self.refused_downloads.get_deadline(),
-            self.lookups.get_deadline(),
+            self.lookups.get_deadline(now),
             self.subscription_limit.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),
         ];

@@ -19,11 +19,13 @@ pub(super) struct DirectConnections {
 }
 
 impl DirectConnections {
-    /// Returns one connection per relay, responsive or just dialed. `inbox` orders the relays.
+    /// Returns one connection per relay, responsive or just dialed, to `relay_count` relays if it can.
+    /// `inbox` orders the relays.
     pub fn select_connections(
         &mut self,
         links: &mut Links,
         inbox: Topic,
+        relay_count: usize,
         now: Time,
     ) -> BTreeMap<RelayId, ConnectionId> {
         self.connections.retain(|id| links.get(*id).is_some());
@@ -35,7 +37,7 @@ impl DirectConnections {
             })
             .collect();
         if !connections.is_empty() {
-            self.dial_relays(&connections, links, inbox, now);
+            self.dial_relays(&connections, links, inbox, relay_count, now);
         }
         for (id, link) in self.connections.iter().filter_map(|&id| Some((id, links.get(id)?))) {
             connections.entry(link.relay).or_insert(id);
@@ -43,12 +45,13 @@ impl DirectConnections {
         connections
     }
 
-    /// Dials a second relay if there is only one, and the relays that none of `responsive` reaches.
+    /// Dials relays up to `relay_count`, and the relays that none of `responsive` reaches.
     fn dial_relays(
         &mut self,
         responsive: &BTreeMap<RelayId, ConnectionId>,
         links: &mut Links,
         inbox: Topic,
+        relay_count: usize,
         now: Time,
     ) {
         let is_reached = |relay: &RelayId| {
@@ -57,10 +60,14 @@ impl DirectConnections {
         };
         let (reached, unreached): (Vec<_>, _) =
             links.rank_replicas(inbox).into_iter().partition(is_reached);
-        let missing_count = usize::from(responsive.len() == 1);
+        let own_count = responsive.values().filter(|id| self.connections.contains(id)).count();
+        let missing_count = (relay_count + own_count).saturating_sub(responsive.len());
         for (relays, max_count) in [(reached, missing_count), (unreached, MAX_DIRECT_CONNECTIONS)] {
             for relay in relays {
-                if self.connections.len() < max_count && self.dialed_relays.insert(relay) {
+                if self.connections.len() < max_count
+                    && !responsive.contains_key(&relay)
+                    && self.dialed_relays.insert(relay)
+                {
                     self.connections.extend(links.connect_directly(relay, now));
                 }
             }

@@ -8,6 +8,8 @@ use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{Class, Envelope, RelayId, WrapHint};
 
+use crate::confirmations::get_fallback_timeout;
+use crate::link::Link;
 use crate::links::Links;
 use crate::store::LookupOutcome;
 use crate::{ConnectionId, Time};
@@ -15,12 +17,17 @@ use crate::{ConnectionId, Time};
 /// Most inboxes are empty, and a relay forwards more queries at once if their pages are small.
 const FIRST_PAGE_BYTES: u32 = 4 << 10;
 const PAGE_BYTES: u32 = 32 << 10;
+/// With one faulty relay among this many, two others remain.
+pub(super) const MAX_PATH_COUNT: usize = 3;
 
 pub(super) struct Lookup {
     inbox: RevocationInbox,
     reads: BTreeMap<ConnectionId, Read>,
-    /// Runs from the end of the first read, so one relay cannot prolong the lookup.
-    pub deadline: Option<Time>,
+    /// From when a further relay is asked. It runs from the end of the first read.
+    hedge_time: Option<Time>,
+    /// Runs from the end of the first read, and again from each page of another. The relay that ends
+    /// first may lie, so a slow one that has the revocation must be heard to the end.
+    deadline: Option<Time>,
 }
 
 /// Asks one replica after another through one relay, until a complete one has sent everything.
@@ -53,7 +60,7 @@ pub(super) enum Response {
 
 impl Lookup {
     pub fn new(inbox: RevocationInbox) -> Self {
-        Self { inbox, reads: BTreeMap::new(), deadline: None }
+        Self { inbox, reads: BTreeMap::new(), hedge_time: None, deadline: None }
     }
 
     /// Starts a read for each new relay, and again for one whose connection has changed.
@@ -116,7 +123,7 @@ impl Lookup {
                 logs.extend(envelopes.filter_map(|envelope| self.inbox.open_log(&envelope)));
                 match next {
                     Some((_, skip)) if skip > read.skip => {
-                        read.skip = skip;
+                        (read.skip, self.deadline) = (skip, None);
                         ReadState::NeedsPage
                     }
                     None if is_complete => ReadState::Complete,
@@ -140,7 +147,32 @@ impl Lookup {
         self.reads.get(&connection).is_some_and(Read::is_relay_overloaded)
     }
 
-    pub fn count_ended_reads(&self) -> usize {
+    /// Starts the timeouts that are due to run, with the round trip of `link`.
+    pub fn start_timeouts(&mut self, link: &Link, now: Time) {
+        if self.count_ended_reads() > 0 {
+            let timeout = get_fallback_timeout(link.get_bounded_round_trip());
+            self.hedge_time.get_or_insert(now + link.get_timeout());
+            self.deadline.get_or_insert(now + timeout);
+        }
+    }
+
+    /// Returns true if a further relay should replace one that withholds its evidence.
+    pub fn needs_further_relay(&self, now: Time) -> bool {
+        self.count_ended_reads() == self.reads.len().max(2)
+            || self.hedge_time.is_some_and(|time| now >= time)
+    }
+
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        self.hedge_time.filter(|time| *time > now).into_iter().chain(self.deadline).min()
+    }
+
+    fn count_reachable_relays(&self, links: &Links) -> usize {
+        let links_in_use = self.reads.keys().filter_map(|connection| links.get(*connection));
+        let unreachable_count = links_in_use.map(|link| link.unreachable_relays.len()).min();
+        links.directory().relays.len().saturating_sub(unreachable_count.unwrap_or(0))
+    }
+
+    fn count_ended_reads(&self) -> usize {
         self.reads.values().filter(|read| read.has_ended()).count()
     }
 
@@ -157,7 +189,8 @@ impl Lookup {
         if paths.clone().any(is_confirmed) && !self.has_unreachable_replica(links) {
             return Some(LookupOutcome::Complete);
         }
-        let has_ended = self.count_ended_reads() == self.reads.len().max(2)
+        let min_read_count = self.count_reachable_relays(links).clamp(2, MAX_PATH_COUNT);
+        let has_ended = self.count_ended_reads() == self.reads.len().max(min_read_count)
             || self.deadline.is_some_and(|deadline| now >= deadline);
         has_ended.then_some(LookupOutcome::Partial)
     }

@@ -15,7 +15,7 @@ use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
 use rand::rngs::StdRng;
 
 use self::connections::DirectConnections;
-use self::lookup::{Lookup, Response};
+use self::lookup::{Lookup, MAX_PATH_COUNT, Response};
 use crate::backoff::{Backoff, draw_retry_delay};
 use crate::links::Links;
 use crate::store::{LookupOutcome, LookupOutcomes, SyncStore};
@@ -25,8 +25,6 @@ use hoska_base::Error;
 /// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
 const MAX_FAST_QUERIES: usize = 256;
 const MAX_SLOW_QUERIES: usize = 64;
-/// How long other paths may take after the first has ended, on top of the edge's timeout.
-const SECOND_PATH_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
 
@@ -113,8 +111,8 @@ impl Lookups {
         None
     }
 
-    pub fn get_deadline(&self) -> Option<Time> {
-        let deadlines = self.running.values().map(|lookup| lookup.deadline);
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        let deadlines = self.running.values().map(|lookup| lookup.get_deadline(now));
         let pauses = self.routes.values().map(|route| route.paused_until);
         deadlines.chain(pauses).chain([self.listing_time]).flatten().min()
     }
@@ -145,8 +143,14 @@ impl Lookups {
         if self.running.is_empty() || links.edge().is_none() {
             self.direct_connections = DirectConnections::default();
         } else {
-            let connections =
-                self.direct_connections.select_connections(links, store.get_inbox(), now);
+            let is_delayed = self.running.values().any(|lookup| lookup.needs_further_relay(now));
+            let relay_count = if is_delayed { MAX_PATH_COUNT } else { 2 };
+            let connections = self.direct_connections.select_connections(
+                links,
+                store.get_inbox(),
+                relay_count,
+                now,
+            );
             self.send_queries(&connections, links, now);
         }
         self.finish_lookups(store, links, now)
@@ -164,15 +168,15 @@ impl Lookups {
                 continue;
             };
             let max_count = if link.is_fast() { MAX_FAST_QUERIES } else { MAX_SLOW_QUERIES };
-            let deadline = now + SECOND_PATH_TIMEOUT + link.get_timeout();
+
             let route = self.routes.entry(connection).or_default();
             for (&user, lookup) in &mut self.running {
                 if route.paused_until.is_none() && route.in_flight.len() < max_count {
                     let request_id = lookup.send_query(connection, links);
                     route.in_flight.extend(request_id.map(|request_id| (request_id, user)));
                 }
-                if lookup.count_ended_reads() > 0 {
-                    lookup.deadline.get_or_insert(deadline);
+                if let Some(link) = links.get(connection) {
+                    lookup.start_timeouts(link, now);
                 }
             }
         }
