@@ -238,8 +238,10 @@ impl Transaction<'_> {
         let deferred_keys = &mut self.memory.answer_log.deferred_keys;
         let mut key_ids = BTreeMap::<Author, Vec<EventId>>::new();
         for (_, requester, id) in Vec::from_iter(deferred_keys.extract_if(.., |it| it.0 == topic)) {
-            let answer = (requester, id, self.find_secret(id)?.is_some());
-            if self.memory.answer_log.record_answer(now, answer) {
+            // An answer without the secret must not keep a later one from sending it.
+            let has_secret =
+                self.find_secret(id)?.is_some() && self.can_share_secrets(topic, requester.user)?;
+            if self.memory.answer_log.record_answer(now, (requester, id, has_secret)) {
                 key_ids.entry(requester).or_default().push(id);
             }
         }

@@ -29,12 +29,15 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(10);
 impl Transaction<'_> {
     /// Schedules the review of an exclusion that this device has just made.
     pub(crate) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
-        // A series of exclusions would restart the round that the outbox waits for again and again.
+        // A series of exclusions would restart the round that the outbox and queued uploads wait for.
         let synced_topics = &self.memory.synced_topics;
         let is_deferred = synced_topics.contains(&self.memory.get_inbox())
             && !synced_topics.contains(&topic)
             && !self.memory.changes.stale_topics.contains(&topic)
-            && self.has_outbox_entries(topic)?;
+            && (self.has_outbox_entries(topic)?
+                || self
+                    .gate
+                    .has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?);
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
         self.memory.history_deadlines.remove(&topic);
         // It counts as unsaved until a sync, because newer members may need a merging key to open it.

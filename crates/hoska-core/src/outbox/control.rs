@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hoska_group::{
     Author, AuthorError, Authored, ControlEvent, DeviceId, DeviceKeys, Group, LocalDevice, Notice,
-    Secret, seal_notice,
+    Secret, UserId, seal_notice,
 };
 use hoska_wire::{Envelope, EventId, Topic, codec};
 use rand::rngs::StdRng;
@@ -153,6 +153,11 @@ impl Transaction<'_> {
         let shares = group.share_keys(recipient, key_ids, |key_id| secrets.remove(&key_id));
         let Some((recipient_keys, notices)) = shares else { return Ok(()) };
         notices.iter().try_for_each(|notice| self.send_notice(&recipient_keys, notice))
+    }
+
+    /// Returns true if [`Self::share_keys`] would include secrets for a device of `user`.
+    pub(crate) fn can_share_secrets(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
+        Ok(self.find_sealing_blocker(topic, Subject::Secrets(user), Timing::Immediate)?.is_ok())
     }
 
     fn load_shared_secrets(

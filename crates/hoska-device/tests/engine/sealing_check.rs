@@ -7,6 +7,8 @@ use hoska_device::Environment;
 use hoska_device::model::*;
 use hoska_device::sync::store::{LookupOutcome, SyncStore, SyncTime};
 
+use hoska_group::{Author, Notice, Request, RequestKind, SharedKey, open_notice};
+
 use crate::support::{Peer, build_environment, build_message};
 
 /// Returns a group, its admin and a member.
@@ -222,4 +224,29 @@ fn further_removal_lets_the_round_for_the_outbox_finish_and_is_reviewed_after_a_
     assert_eq!((restarts_round(&mut alice), count_cutoffs(&mut alice)), (true, 0));
     alice.finish_sync(group);
     assert_eq!(count_cutoffs(&mut alice), 1);
+}
+
+#[test]
+fn key_request_gets_the_secret_once_the_holder_has_a_permit() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
+    let id = alice.send_text(group, "text");
+    let ids = Vec::from_iter(alice.load_envelopes(&[id]).unwrap()[0].header().key_id());
+    let requester = Author { user: bob.get_user_id(), device: bob.get_device_id() };
+    let request =
+        Request { kind: RequestKind::Keys, requester, attempt: 12, ids, introduction: Vec::new() };
+    let secrets = bob.read_secrets();
+    let answers_with_secret = |alice: &mut Peer| {
+        let sequence = alice.get_feed_sequence();
+        alice.handle_broadcast(group, &request.encode()).unwrap();
+        let entry = alice.read_feed(sequence, 1).unwrap().pop()?;
+        let envelope = alice.load_envelopes(&[entry.event_id]).unwrap().pop()?;
+        let Notice::KeyShare { keys, .. } = open_notice(&envelope, &secrets).ok()?.notice else {
+            return None;
+        };
+        Some(matches!(keys[0].1, SharedKey::Secret(_)))
+    };
+    sync_by_timeout(&mut alice, group);
+    assert_eq!(answers_with_secret(&mut alice), Some(false));
+    alice.mark_synced(group);
+    assert_eq!(answers_with_secret(&mut alice), Some(true));
 }

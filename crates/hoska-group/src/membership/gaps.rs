@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use hoska_wire::EventId;
 
 use super::Evaluation;
-use super::change_log::{ChangeIndex, Grant};
+use super::change_log::{Change, ChangeIndex, Grant};
 use super::objection::Exclusion;
 use crate::identity::UserId;
 use crate::index_set::IndexSet;
@@ -84,9 +84,12 @@ impl Evaluation<'_> {
             change_log.precedes(grant.change, live.change)
                 && ratifications.any(|&change| {
                     let ratification = &change_log.changes[change];
+                    // The ratification is its author's next membership event after the new grant.
                     let mut later_events = ratification.past.iter().filter(|&other| {
-                        !change_log.precedes(other, live.change)
-                            && change_log.changes[other].authority.is_some()
+                        let Change { author, authority, .. } = change_log.changes[other];
+                        author == ratification.author
+                            && authority.is_some()
+                            && !change_log.precedes(other, live.change)
                     });
                     ratification.author == change_log.changes[live.change].author
                         && ratification.past.contains(live.change)
