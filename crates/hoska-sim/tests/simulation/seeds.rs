@@ -126,7 +126,8 @@ fn check_stored_scenarios(
     let directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
     let (mut failures, mut expected_violations) = (Vec::new(), Vec::new());
-    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| !path.ends_with(".gitkeep")) {
         let text = fs::read_to_string(&path).unwrap();
         let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
         assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
