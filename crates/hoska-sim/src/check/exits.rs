@@ -57,6 +57,9 @@ fn check_draft(
                 let admin = simulation.records[device].author.user;
                 own_kind == Some(blocker.kind) && blocker.user_ids.iter().all(|it| it.0 != admin.0)
             }
+            BlockerKind::UnopenedKey if own_kind == Some(blocker.kind) => {
+                return Some(Step::DismissKeys { device, group });
+            }
             _ => false,
         };
         is_offered.then_some(Step::Readmit { device, group })

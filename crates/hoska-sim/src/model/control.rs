@@ -97,6 +97,14 @@ impl History {
         !self.get_view(key).roster.contains(&reader) && (control.is_removal() || excludes_device())
     }
 
+    /// Returns whether one of `events` dismisses the key of the control event `event`, or one before it.
+    pub fn is_dismissed(&self, event: &Event, events: &EventSet) -> bool {
+        let past = &self.get_control(event.id).past;
+        self.iter_amendments(events).any(|(_, item)| {
+            matches!(item, Amendment::DismissKeys { keys } if keys.iter().any(|key| past.contains(key)))
+        })
+    }
+
     /// Orders control events by seniority: the lowest is the most senior.
     pub(super) fn get_rank(&self, id: Id) -> (u32, Id) {
         (self.find_event(id).map_or(0, |event| event.epoch), id)

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::body::{ControlBody, Message, Notice, NoticeItem, Operation};
+use super::body::{ControlBody, Message, Notice, NoticeItem, Operation, SharedKey};
 use super::crypto::{
     DeviceKey, Key, decrypt, derive_content_key, derive_control_key, derive_hash, reencrypt,
 };
@@ -279,8 +279,13 @@ impl Event {
             Body::Control(control) => format!("{:?}", control.operation),
             Body::Message { message, .. } => format!("Message {:?}", message.text.trim_end()),
             Body::Notice { recipient, notice: Notice::KeyShare { keys, .. } } => {
-                let ids: Vec<_> = keys.iter().map(|(id, _)| id).collect();
-                format!("KeyShare {ids:?} to {recipient:?}")
+                let [secrets, control_keys] = [true, false].map(|is_secret| {
+                    let keys = keys
+                        .iter()
+                        .filter(|(_, key)| matches!(key, SharedKey::Secret(_)) == is_secret);
+                    Vec::from_iter(keys.map(|(id, _)| id))
+                });
+                format!("KeyShare {secrets:?}, control keys {control_keys:?} to {recipient:?}")
             }
             Body::Notice { recipient, notice } => format!("{notice:?} to {recipient:?}"),
         };

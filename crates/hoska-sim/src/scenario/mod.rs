@@ -155,6 +155,8 @@ pub enum Step {
     RestoreGaps { device: usize, group: usize },
     /// Sets `unsynced_sealing` to `hold` or `allow`.
     SetUnsyncedSealing { device: usize, group: usize, is_held: bool },
+    /// Dismisses the unopened keys that block the device.
+    DismissKeys { device: usize, group: usize },
     /// Stops waiting for the lookups that block the device.
     OverrideLookups { device: usize, group: usize },
     /// Excludes every sibling but those in `kept`, with the recovery key.

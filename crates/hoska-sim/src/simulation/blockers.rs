@@ -52,6 +52,19 @@ impl Simulation {
         })
     }
 
+    pub(super) fn dismiss_keys(&mut self, device: usize, group: usize) -> Result<(), Violation> {
+        if self.find_blocker(device, group, BlockerKind::UnopenedKey).is_none() {
+            return Ok(());
+        }
+        let topic = self.get_group_id(group);
+        let outcome = self.call_engine(device, |engine| {
+            let keys = engine.get_group(topic)?.unopened_keys;
+            engine.dismiss_keys(topic, &keys)
+        })?;
+        self.summary.count("dismissals of keys", matches!(outcome, Outcome::Accepted(())).into());
+        Ok(())
+    }
+
     pub(super) fn override_lookups(
         &mut self,
         device: usize,

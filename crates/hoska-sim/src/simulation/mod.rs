@@ -139,6 +139,7 @@ impl Simulation {
             Step::SetUnsyncedSealing { device, group, is_held } => {
                 self.set_unsynced_sealing(device, group, is_held)
             }
+            Step::DismissKeys { device, group } => self.dismiss_keys(device, group),
             Step::OverrideLookups { device, group } => self.override_lookups(device, group),
             Step::ResetDevices { device, kept } => self.reset_devices(device, &kept),
             Step::Send { device, group, count, parent, is_urgent } => {

@@ -131,6 +131,32 @@ impl Record {
             })
     }
 
+    /// Returns when the device applied the last grant that follows a removal of `user`, or zero if
+    /// there is none. Returns `None` while `user` is back without one.
+    pub fn find_readmission_time(
+        &self,
+        history: &History,
+        topic: Id,
+        user: Id,
+    ) -> Option<Duration> {
+        let events = self.control_events.get(&topic)?;
+        if history.list_reverted_removals(events).iter().any(|(_, target)| *target == user) {
+            return None;
+        }
+        let is_readmission = |id: &&Id| {
+            let grant = history.get_control(**id);
+            grant.grants(user) && grant.past.iter().any(|&id| history.get_control(id).removes(user))
+        };
+        Some(
+            events
+                .iter()
+                .filter(is_readmission)
+                .map(|id| self.apply_times[id])
+                .max()
+                .unwrap_or_default(),
+        )
+    }
+
     /// Call it after each commit.
     pub fn record_effective_removals(&mut self, history: &History) {
         for (&topic, events) in &self.control_events {

@@ -201,20 +201,21 @@ impl<'a> Recipient<'a> {
     }
 
     /// Only a member can share a key, and promise 5 forbids it once it knows of a revocation, and
-    /// forbids a secret after a removal.
+    /// forbids a secret from a removal until a readmission.
     fn compute_share_deadline(&self, key: Item, topic: Id) -> Option<Deadline> {
         let (simulation, author) = (self.simulation, self.get_record().author);
         let deadline = self.compute_earliest_deadline(None, |node| {
             let Node::Device(source) = node else { return None };
             let record = &simulation.records[source];
-            let is_removed = || {
-                let removals =
-                    simulation.history.list_reverted_removals(&record.control_events[&topic]);
-                matches!(key, Item::ContentKey(_))
-                    && removals.iter().any(|(_, user)| *user == author.user)
-            };
-            let time = find_completion_time(simulation, source, key)
-                .filter(|_| !record.revoked_devices.contains(&author.device) && !is_removed())?;
+            let mut time = find_completion_time(simulation, source, key)
+                .filter(|_| !record.revoked_devices.contains(&author.device))?;
+            if let Item::ContentKey(_) = key {
+                time = time.max(record.find_readmission_time(
+                    &simulation.history,
+                    topic,
+                    author.user,
+                )?);
+            }
             Some(time.max(self.find_join_time(topic, source)?))
         })?;
         Some(deadline.max(self.compute_key_deadline(topic, |_| true)?))

@@ -131,9 +131,16 @@ fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: A
             && (is_revoked || log.get_generation() > 0)
             && !history.list_generations(reader.user).iter().any(is_reactivated)
     };
+    // An admin may dismiss what a device cannot open, and former members must not stop a group.
+    let binds_unopened = || {
+        let events = history.list_control_events(control.topic);
+        let view = history.evaluate_view(&events);
+        !history.is_dismissed(control, &events) && !body.past.iter().any(|&id| view.is_void(id))
+    };
     control.topic == message.topic
         && (is_removed() || body.operation.list_logs().into_iter().any(is_revoked_by))
-        && history.has_wrap(control.key.unwrap_or(control.id), get_author(simulation, message))
+        && (history.has_wrap(control.key.unwrap_or(control.id), get_author(simulation, message))
+            || binds_unopened())
 }
 
 /// Lists the messages that a device had accepted before it made the only grants of `user`.

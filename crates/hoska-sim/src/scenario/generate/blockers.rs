@@ -58,15 +58,18 @@ impl Generator {
             SETTLE_DELAY,
         ]);
         // Without the members who can open the removal, the joiner cannot learn whom it names.
-        for other in simulation.iter_running_devices().filter(|&other| other != joiner) {
-            if other != device && self.rng.random_ratio(2, 3) {
+        let is_permanent = self.rng.random_ratio(1, 3);
+        for other in simulation.iter_running_devices().filter(|it| ![joiner, device].contains(it)) {
+            if is_permanent {
+                self.queue.push_back(Step::Destroy(other));
+            } else if self.rng.random_ratio(2, 3) {
                 self.queue.push_back(Step::SetOffline { device: other, is_offline: true });
                 self.plan_repair(Step::SetOffline { device: other, is_offline: false });
             }
         }
         self.queue.extend([
             Step::Transfer { from: device, to: joiner, percent: 100, is_corrupted: false },
-            match self.rng.random() {
+            match is_permanent || self.rng.random() {
                 true => Step::Destroy(device),
                 false => Step::SetOffline { device, is_offline: false },
             },
@@ -84,6 +87,7 @@ impl Generator {
         let remedies = [
             Step::Readmit { device, group },
             Step::RestoreGaps { device, group },
+            Step::DismissKeys { device, group },
             Step::OverrideLookups { device, group },
         ];
         remedies.choose(&mut self.rng).cloned()
