@@ -135,7 +135,8 @@ fn list_admins(
         let is_admin =
             details.members.iter().any(|it| it.user_id.0 == user.0 && it.role == Role::Admin);
         // An admin has to cancel its queued leave first.
-        let is_leaving = details.queued_changes.iter().any(|it| it.user_id.0 == user.0 && it.role.is_none());
+        let is_leaving =
+            details.queued_changes.iter().any(|it| it.user_id.0 == user.0 && it.role.is_none());
         (is_admin && !is_leaving && details.summary.is_member && !details.summary.is_closed)
             .then_some((device, details))
     };

@@ -112,9 +112,13 @@ pub fn check_secrecy(
 /// Returns whether `control` is for the sender of `message`, and excludes `reader` for good.
 fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: Author) -> bool {
     let (history, body) = (&simulation.history, simulation.history.get_control(control.id));
+    let get_final_view = || history.evaluate_view(&history.list_control_events(control.topic));
     let is_removed = || {
+        // A void removal does not keep its target from writing.
+        let is_sender = get_author(simulation, message).user == reader.user;
         // The user may have revoked the device that has left in its name.
         body.removes(reader.user)
+            && !(is_sender && get_final_view().is_void(control.id))
             && !(body.author.user == reader.user && history.was_ever_cut_off(body.author))
             && iter_grants(history, control.topic, reader.user)
                 .all(|grant| body.past.contains(&grant.id))
@@ -134,7 +138,7 @@ fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: A
     // An admin may dismiss what a device cannot open, and former members must not stop a group.
     let binds_unopened = || {
         let events = history.list_control_events(control.topic);
-        let view = history.evaluate_view(&events);
+        let view = get_final_view();
         !history.is_dismissed(control, &events) && !body.past.iter().any(|&id| view.is_void(id))
     };
     control.topic == message.topic
