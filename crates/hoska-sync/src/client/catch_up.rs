@@ -1,6 +1,6 @@
 //! Acts on the outcomes of rounds.
 
-use hoska_wire::Class;
+use hoska_wire::{Class, Topic};
 
 use super::Client;
 use crate::Time;
@@ -48,6 +48,15 @@ impl Client {
         Ok(())
     }
 
+    /// Call it whenever a class of `topic` stops needing rounds. Any class can be the last.
+    fn finish_imports(&mut self, store: &mut impl SyncStore, topic: Topic) -> Result<(), Error> {
+        if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
+            store.finish_forwarding(topic)?;
+            self.publisher.imported_topics.remove(&topic);
+        }
+        Ok(())
+    }
+
     fn handle_report(
         &mut self,
         store: &mut impl SyncStore,
@@ -69,11 +78,9 @@ impl Client {
                         self.reconciler.verify_chunk_receipts(store, topic, path)?;
                     }
                 }
-                if self.subscriptions.has_imports(topic) && self.reconciler.is_uploaded(topic) {
-                    store.finish_forwarding(topic)?;
-                    self.publisher.imported_topics.remove(&topic);
-                }
+                self.finish_imports(store, topic)?;
             }
+            Report::Skipped(topic) => self.finish_imports(store, topic)?,
             Report::Surplus { topic, class, epoch, ids, path } => {
                 if self.subscriptions.has_imports(topic) {
                     self.publisher.imported_topics.insert(topic);

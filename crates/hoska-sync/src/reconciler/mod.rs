@@ -59,6 +59,8 @@ pub(super) enum Report {
         /// Since when two disjoint paths with complete replicas have agreed with the device.
         confirmation_time: Option<SyncTime>,
     },
+    /// A class of the topic needs no round, because there is nothing to compare.
+    Skipped(Topic),
     /// The replica of `path` lacks these events of an epoch, or all of them, and no relay will
     /// supply them.
     Surplus { topic: Topic, class: Class, epoch: Epoch, ids: Option<Vec<EventId>>, path: Path },

@@ -204,6 +204,7 @@ impl Reconciler {
             if comparisons.is_empty() {
                 state[class].plan = Default::default();
                 self.unsettled.remove(&(topic, class));
+                self.reports.push(Report::Skipped(topic));
                 continue;
             }
             let request = state[class].plan.take_request(path, now);

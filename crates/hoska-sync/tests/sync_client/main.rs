@@ -5,6 +5,7 @@
 mod catch_up;
 mod failover;
 mod faulty_relays;
+mod full_store;
 mod history;
 mod idle;
 mod listeners;
