@@ -43,6 +43,9 @@ A prompt that only a restoration ends would push an admin toward the leak, so a 
 A void grant starts a gap only if a junior ratifier has replaced it, or an unaware admin has built on it. Otherwise a thief could backdate a grant for a later member, and the
 prompt would offer that member the history from before its addition.
 
+The simulator found two faults in my first version. A concurrent event between a junior ratifier's new grant and its ratification hid the gap, because I required that no event lay between
+them; now only the ratifier's own events count. And a blocked device recorded an answer to a key request as if it had sent the secret, and did not answer again after the block.
+
 ## Cost
 
 - A thief with the creator's device can stop a group until another admin readmits the creator, or for good if there is none. It must act before the first sync after its revocation, or reach

@@ -42,6 +42,13 @@ impl Engine {
                 create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
             let (group_id, key_id) = (authored.group, authored.secrets[0].0);
             transaction.submit_admission(authored, admission)?;
+            if let Some(predecessor) = group.predecessor
+                && transaction.find_group(predecessor)?.is_some_and(|it| it.holds_unsynced_drafts())
+            {
+                transaction.author_events(group_id, |group, local, rng| {
+                    group.set_unsynced_sealing(local, true, rng)
+                })?;
+            }
             for log in admission.iter_logs() {
                 transaction.cancel_queued_removal(group_id, log.user_id())?;
             }

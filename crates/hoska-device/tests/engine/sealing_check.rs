@@ -124,7 +124,7 @@ fn hold_wins_over_a_concurrent_setting() {
     // The second setting is deeper than bob's.
     (0..2).for_each(|_| alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap());
     alice.pull(&mut bob);
-    assert_eq!(alice.get_group(group).unwrap().unsynced_sealing, UnsyncedSealing::Hold);
+    assert_eq!(get_setting(&mut alice, group), UnsyncedSealing::Hold);
 }
 
 #[test]
@@ -249,4 +249,62 @@ fn key_request_gets_the_secret_once_the_holder_has_a_permit() {
     assert_eq!(answers_with_secret(&mut alice), Some(false));
     alice.mark_synced(group);
     assert_eq!(answers_with_secret(&mut alice), Some(true));
+}
+
+/// Returns a group with the setting `allow`, its creator, a second admin and a member.
+fn create_group_with_two_admins() -> (GroupId, [Peer; 3]) {
+    let (group, mut alice, mut member) = create_pair(UnsyncedSealing::Allow);
+    let mut admin = Peer::create_user("admin");
+    alice.add_members(group, &[admin.get_contact()], Role::Admin).unwrap();
+    alice.finish_sync(group);
+    [&mut admin, &mut member].into_iter().for_each(|peer| peer.pull(&mut alice));
+    [&mut alice, &mut member].into_iter().for_each(|peer| disconnect(peer, group));
+    (group, [alice, admin, member])
+}
+
+fn get_setting(peer: &mut Peer, group: GroupId) -> UnsyncedSealing {
+    peer.get_group(group).unwrap().unsynced_sealing
+}
+
+#[test]
+fn hold_outlasts_a_stale_removal_of_its_author_until_an_admin_ends_it() {
+    let (group, [mut alice, mut admin, mut member]) = create_group_with_two_admins();
+    admin.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
+    member.pull(&mut admin);
+    member.queue_draft(group, build_message("held"));
+    alice.remove(group, &mut admin);
+    member.pull(&mut alice);
+    alice.pull(&mut member);
+    assert!(alice.get_texts(group).is_empty());
+
+    alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    member.pull(&mut alice);
+    alice.pull(&mut member);
+    assert_eq!(alice.get_texts(group), ["held"]);
+}
+
+#[test]
+fn ratified_setting_of_a_removed_admin_ends_no_hold() {
+    let (group, [mut alice, mut admin, _]) = create_group_with_two_admins();
+    alice.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
+    admin.pull(&mut alice);
+    alice.remove(group, &mut admin);
+    admin.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    admin.rename_group(group, "Ratified").unwrap();
+    alice.pull(&mut admin);
+    alice.finish_sync(group);
+    assert_eq!(alice.get_group_summary(group).unwrap().name, "Ratified");
+    assert_eq!(get_setting(&mut alice, group), UnsyncedSealing::Hold);
+}
+
+#[test]
+fn successor_group_has_the_setting_of_its_predecessor() {
+    for setting in [UnsyncedSealing::Allow, UnsyncedSealing::Hold] {
+        let (group, mut alice, mut bob) = create_pair(setting);
+        let contacts = vec![alice.get_contact()];
+        let successor = NewGroup { contacts, predecessor: Some(group), ..NewGroup::default() };
+        let successor = bob.create_group(&successor).unwrap();
+        alice.pull(&mut bob);
+        assert_eq!(get_setting(&mut alice, successor), setting);
+    }
 }

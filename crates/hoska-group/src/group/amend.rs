@@ -385,7 +385,7 @@ impl Group {
         items
     }
 
-    pub(super) fn amend(
+    fn amend(
         &self,
         local: LocalDevice,
         amendment: Amendment,

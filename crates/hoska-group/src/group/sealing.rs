@@ -3,6 +3,8 @@
 use hoska_wire::EventId;
 use rand::CryptoRng;
 
+use super::amend::build_amendment;
+use super::transaction::Transaction;
 use super::{Authored, Group};
 use crate::amendment::Amendment;
 use crate::error::AuthorError;
@@ -14,7 +16,7 @@ use crate::membership::{CreatorRemoval, Evaluation};
 pub(super) struct SealingState {
     creator_removals: Vec<CreatorRemoval>,
     undecided_users: Vec<UserId>,
-    holds_unsynced_drafts: bool,
+    hold_ids: Vec<EventId>,
 }
 
 impl Group {
@@ -61,7 +63,7 @@ impl Group {
 
     /// Returns true if an admin has chosen that devices seal only with evidence from relays.
     pub fn holds_unsynced_drafts(&self) -> bool {
-        self.get_sealing_state().holds_unsynced_drafts
+        !self.get_sealing_state().hold_ids.is_empty()
     }
 
     /// Sets [`Self::holds_unsynced_drafts`].
@@ -71,7 +73,12 @@ impl Group {
         is_held: bool,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
-        self.amend(local, Amendment::SetUnsyncedSealing { is_held }, rng)
+        let item = Amendment::SetUnsyncedSealing { is_held };
+        let mut transaction = Transaction::new(self.clone(), local, rng);
+        // The frontier lacks the setting of an author who has been excluded concurrently.
+        let key_id = transaction.prepare_membership_key(&self.get_sealing_state().hold_ids)?;
+        transaction.append_under(key_id, |authority| build_amendment(authority, &[item]))?;
+        Ok(transaction.authored)
     }
 
     fn get_sealing_state(&self) -> &SealingState {
@@ -82,7 +89,7 @@ impl Group {
             SealingState {
                 creator_removals: evaluation.list_creator_removals(),
                 undecided_users: evaluation.select_undecided_users(users.collect()),
-                holds_unsynced_drafts: evaluation.holds_unsynced_drafts(),
+                hold_ids: evaluation.list_holds(),
             }
         })
     }

@@ -67,15 +67,22 @@ impl Evaluation<'_> {
         non_members
     }
 
-    /// Returns true if one of the last settings that are not void holds unsynced drafts.
-    pub(crate) fn holds_unsynced_drafts(&mut self) -> bool {
+    /// Lists the settings that hold unsynced drafts. No merge ends one without a current admin's decision:
+    /// it counts while it awaits a ratification, and no setting that needs one ends it.
+    pub(crate) fn list_holds(&mut self) -> Vec<EventId> {
         let change_log = self.change_log;
-        let mut settings = change_log.sealing_settings.clone();
-        settings.retain(|&(change, _)| self.past.contains(change) && !self.is_void(change));
-        settings.iter().any(|&(change, is_held)| {
-            let mut others = settings.iter().filter(|(other, _)| *other != change);
-            is_held && others.all(|&(other, _)| !change_log.precedes(change, other))
-        })
+        let settings = change_log.sealing_settings.iter().filter(|it| self.past.contains(it.0));
+        let (mut holds, mut releases): (Vec<(ChangeIndex, bool)>, Vec<_>) =
+            settings.partition(|(_, is_held)| *is_held);
+        releases.retain(|&(change, _)| {
+            self.list_objections(change).is_empty() && !self.is_void(change)
+        });
+        holds.retain(|&(hold, _)| releases.iter().all(|it| !change_log.precedes(hold, it.0)));
+        if holds.iter().any(|&(hold, _)| self.is_void(hold)) {
+            let mut lenient = self.ignore_unratified(|_, _| true);
+            holds.retain(|&(hold, _)| !lenient.is_void(hold));
+        }
+        holds.into_iter().map(|(hold, _)| change_log.changes[hold].id).collect()
     }
 
     fn is_answered_by_grant(&mut self, removal: ChangeIndex) -> bool {
