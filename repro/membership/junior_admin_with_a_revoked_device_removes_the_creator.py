@@ -15,7 +15,6 @@ import time
 from support import (
     IS_CONTROL,
     Cluster,
-    Device,
     create_user,
     get_device_id,
     link_sibling,
@@ -24,16 +23,12 @@ from support import (
     reset_devices,
     restart_device,
     run_scenario,
+    save_export,
     send_saved,
     wait_for_membership,
     wait_for_text,
     wait_until,
 )
-
-
-def save_export(courier: Device, device: Device) -> None:
-    courier.import_lines(device.export_lines())
-    wait_until(lambda: courier.get_status()["unsaved_imports"] == 0, "the file is saved", 30)
 
 
 def run_handover(cluster: Cluster) -> tuple[object, object]:
