@@ -116,6 +116,7 @@ struct GroupDetails {
     queued_changes: Vec<QueuedChange>,
     queued_rename: Option<QueuedRename>,
     unsynced_sealing: UnsyncedSealing,
+    provisionally_marked_device_ids: Vec<DeviceId>,
     blocked_by: Vec<UserId>,
     unopened_keys: Vec<EventId>,
 }

@@ -189,6 +189,10 @@ pub struct GroupDetails {
     /// What devices do with a draft when relays cannot confirm the members.
     #[serde(default)]
     pub unsynced_sealing: UnsyncedSealing,
+    /// The devices whose messages are `after_removal` by a decision that was made without relays, by
+    /// ascending ID. Those marks rely on clocks, and may be lifted once an admin has synced.
+    #[serde(default)]
+    pub provisionally_marked_device_ids: Vec<DeviceId>,
     /// The members because of whose notice or event this device shows `dropped` or `needs_upgrade`,
     /// by ascending ID. If that is false, removing them ends it.
     pub blocked_by: Vec<UserId>,

@@ -12,6 +12,7 @@ use crate::Engine;
 use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
 use crate::membership::gaps::{list_members_with_gaps, summarize_gaps};
+use crate::membership::late::list_provisionally_marked_devices;
 use crate::membership::reverted_removals::may_be_reverted;
 use crate::messages::composition_table::has_composition;
 use crate::outbox::blocker_reports::report_outbox_blocker;
@@ -111,6 +112,10 @@ impl Engine {
             Ok(GroupDetails {
                 summary,
                 unsynced_sealing,
+                provisionally_marked_device_ids: list_provisionally_marked_devices(
+                    &transaction.gate,
+                    &group,
+                )?,
                 predecessor: group.info().predecessor,
                 peer_user_id: find_peer(&group, own_user),
                 missed_count: transaction.count_missed_messages(group_id)?,

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_group::{Author, Cutoff, Group, Message};
+use hoska_gate::Batch;
+use hoska_group::{Author, Cutoff, DeviceId, Group, Message, UserId};
 use hoska_wire::{Epoch, EventId, Topic};
 
 use crate::events::chains::{Link, get_previous_link};
@@ -18,6 +19,23 @@ enum Reach {
     Covered,
     /// Both, which is how a cutoff lists a message that its author lacked.
     RemoverGap,
+}
+
+/// Lists the devices with a marked message and a provisional cutoff, by ID.
+pub fn list_provisionally_marked_devices(
+    batch: &Batch<'_>,
+    group: &Group,
+) -> Result<Vec<DeviceId>, Error> {
+    let mut authors = list_marked_authors(batch, group.id())?;
+    authors.retain(|&author| group.find_cutoffs(author).iter().any(|cutoff| cutoff.is_provisional));
+    Ok(BTreeSet::from_iter(authors.iter().map(|author| author.device)).into_iter().collect())
+}
+
+fn list_marked_authors(batch: &Batch<'_>, topic: Topic) -> Result<Vec<Author>, Error> {
+    let query = "SELECT DISTINCT user, device FROM late_messages WHERE topic = ?";
+    Ok(batch.query_all(query, [topic.0], |row| {
+        Ok(Author { user: UserId(row.get(0)?), device: DeviceId(row.get(1)?) })
+    })?)
 }
 
 impl Transaction<'_> {
@@ -46,11 +64,9 @@ impl Transaction<'_> {
 
     /// Tracks every author whose marks a change of `group` can affect.
     pub(crate) fn track_late_authors(&mut self, group: &Group) -> Result<(), Error> {
-        let query = "SELECT DISTINCT user, device FROM late_messages WHERE topic = ?";
-        let marked: Vec<([u8; 32], [u8; 32])> =
-            self.gate.query_all(query, [group.id().0], |row| row.try_into())?;
+        let marked = list_marked_authors(&self.gate, group.id())?;
         for author in self.list_authors(group.id())? {
-            if !group.is_live(author) || marked.contains(&(author.user.0, author.device.0)) {
+            if !group.is_live(author) || marked.contains(&author) {
                 self.late_authors.insert((group.id(), author));
             }
         }

@@ -89,6 +89,25 @@ fn offline_revocation_loses_nothing() {
 }
 
 #[test]
+fn marks_of_an_exported_removal_are_provisional_until_the_remover_has_synced() {
+    let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob]);
+    alice.remove(group, &mut bob);
+    alice.export();
+    bob.send_text(group, "concurrent");
+    alice.pull(&mut bob);
+    let list_marks = |alice: &mut Peer| {
+        let device_ids = alice.get_group(group).unwrap().provisionally_marked_device_ids;
+        (alice.get_late_texts(group), device_ids)
+    };
+    assert_eq!(list_marks(&mut alice), (vec!["concurrent".into()], vec![bob.get_device_id()]));
+    alice.finish_sync(group);
+    bob.send_text(group, "late");
+    alice.pull(&mut bob);
+    assert_eq!(list_marks(&mut alice), (vec!["late".into()], vec![]));
+}
+
+#[test]
 fn offline_removal_of_an_admin_loses_nothing() {
     for is_exported in [false, true] {
         let (mut branch, mut alice) = create_with_admin();
