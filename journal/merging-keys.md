@@ -87,7 +87,22 @@ delay of 100 ms per roster position let ten devices merge in every second that a
 | Restart the delay at each change | Continuous changes would postpone a merge for good. Not built. |
 | **Only a key that follows its author's own change merges at once. Others take turns of 2 s with 1, 2, 4 and more devices, and the timer watches the oldest unmerged key.** | 79 keys, of which about 5 only merge |
 
-The table `merged_groups` is gone. The other keys are one per change, 12 before changes that follow another admin's, about 13 by senders and about 16 under cutoffs.
+The table `merged_groups` is gone. All runs below were on a loaded machine, and the new builds had the optimized test profile.
+
+| Scenario | Changes | Keys before | Keys after | Late deliveries before | Late deliveries after |
+|---|---|---|---|---|---|
+| `membership-burst`, seed 4101 | 36 | 203, 218 | 79 | 270, 281 | 72 |
+| The same, seeds 4111 to 4113 | 36 | | 82, 90, 79 | | 42, 243, 106 |
+| `continuous-membership-changes` | 36 | | 41, then 37 | | 1, then 0 |
+| `membership-burst-large`, 740 devices | 200 | | 438, then 371 | | 5,042, then 1 |
+
+Between the two runs of the last two rows, removals stopped restarting the sync that an admin's uploads wait for: I had seen nothing uploaded for 9 s. The first large run also saturated the machine. In it, two devices never
+applied one message. The second run, with the same schedule, showed that the group removes both users during the burst.
+
+The target of 1.3 keys per change is missed. In the second large run, 200 keys followed a change, 57 preceded one, 88 were for cutoffs, 15 for messages, and the rest only merged. A membership
+event must be hidden from everyone whose removal its author has applied, so each one that follows another admin's change needs a key first. Delaying cutoffs would save keys, and leave late messages unmarked for longer.
+
+`membership-burst` is still late, for two reasons that merges do not cause. An admin's uplink needs 0.5 s per key, so its last change left after 10 s, and its own messages after that. And a joiner downloads about 200 kB of history at 240 kbit/s.
 
 `has_unopened_exclusion` compared all pairs of branches through a cache of four views. Each last key now keeps its roster as a set of ranges, so a change evaluates one view and
 then does one subtraction per branch. `cargo bench -p hoska-group -- branches` times a change in a group of 690 devices (medians; optimized test profile, loaded machine):

@@ -1,6 +1,6 @@
 # Concurrent changes caused a storm of keys
 
-Row N116, rank 2. Status: partly fixed.
+Row N116, rank 2. Status: the storm is fixed by [turns](../merging-keys.md#turns-instead-of-repeated-merges), which replace the fix below. A burst still costs about two keys per change.
 
 **Found by** an independent tester (a model) of large groups.
 

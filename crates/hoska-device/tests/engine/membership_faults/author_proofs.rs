@@ -250,10 +250,9 @@ fn revocation_in_the_proof_of_an_unopened_key_binds_without_any_notice() {
     lost_phones::check_is_excluded(relay, group, &mut joiner, &mut phone);
 }
 
-#[test]
-fn announced_key_of_an_earlier_release_blocks_until_it_is_dismissed() {
-    let relay = &mut Relay::default();
-    let (group, [mut alice, mut bob, _]) = create_group_with_two_admins(relay);
+/// Returns a key without an author proof that nobody can open, and the announcement of an exclusion
+/// under it by `alice`, which is in the group's first key.
+fn build_announced_key(relay: &Relay, group: GroupId, alice: &mut Peer) -> [Envelope; 2] {
     let (secrets, rng) = (alice.read_secrets(), &mut StdRng::seed_from_u64(0));
     let find_event = |epoch| {
         let mut events = relay.envelopes.iter().filter(|it| it.topic() == group);
@@ -271,11 +270,32 @@ fn announced_key_of_an_earlier_release_blocks_until_it_is_dismissed() {
     let hoska_group::Contact { log, .. } = alice.get_contact().parse().unwrap();
     let local = LocalDevice { secrets: &secrets, log: &log };
     let announcement = Announcement::new(local, key.id(), AnnouncementKind::Exclusion);
+    [key, state.seal_announcement(&secrets, announcement, rng).unwrap()]
+}
+
+/// See `journal/author-proofs.md`.
+#[test]
+#[should_panic = "the draft is sealed"]
+fn announced_key_of_an_earlier_release_blocks_after_the_revocation_of_its_announcer() {
+    let relay = &mut Relay::default();
+    let (group, [mut phone, ..]) = create_group_with_two_admins(relay);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    build_announced_key(relay, group, &mut phone).into_iter().for_each(|event| relay.store(event));
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    save_text(relay, group, &mut laptop, "secret");
+    assert!(laptop.get_texts(group).is_empty(), "the draft is sealed");
+}
+
+#[test]
+fn announced_key_of_an_earlier_release_blocks_until_it_is_dismissed() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, _]) = create_group_with_two_admins(relay);
+    let [key, announcement] = build_announced_key(relay, group, &mut alice);
     relay.store(key.clone());
     relay.connect(&mut [&mut bob]);
     assert_eq!(list_unopened_keys(&mut bob, group), []);
 
-    relay.store(state.seal_announcement(&secrets, announcement, rng).unwrap());
+    relay.store(announcement);
     relay.connect(&mut [&mut bob]);
     save_text(relay, group, &mut bob, "help");
     assert_eq!(bob.get_texts(group), NO_TEXTS);
