@@ -308,3 +308,36 @@ fn successor_group_has_the_setting_of_its_predecessor() {
         assert_eq!(get_setting(&mut alice, successor), setting);
     }
 }
+
+/// An expected failure: the switch to `allow` works offline, so it also works for a removed admin.
+#[test]
+#[should_panic(expected = "the removed admin reads the held draft")]
+fn removed_admin_does_not_release_the_draft_of_a_member_who_lacks_the_removal() {
+    let (group, [mut alice, mut admin, mut member]) = create_group_with_two_admins();
+    alice.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
+    [&mut admin, &mut member].into_iter().for_each(|peer| peer.pull(&mut alice));
+    alice.remove(group, &mut admin);
+    member.queue_draft(group, build_message("held"));
+    admin.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    member.pull(&mut admin);
+    admin.pull(&mut member);
+    assert!(admin.get_texts(group).is_empty(), "the removed admin reads the held draft");
+}
+
+/// An expected failure: the lookup for a sealed grant delays all work of its group.
+#[test]
+#[should_panic(expected = "the revocation waits for the lookup")]
+fn revocation_enters_a_group_during_the_slow_lookup_for_an_exported_addition() {
+    let (group, mut alice, _) = create_pair(UnsyncedSealing::Allow);
+    let phone_id = alice.link_sibling("phone").get_device_id();
+    alice.finish_sync(group);
+    disconnect(&mut alice, group);
+    alice.add_members(group, &[Peer::create_user("joiner").get_contact()], Role::Member).unwrap();
+    alice.export();
+    let sequence = alice.get_feed_sequence();
+    alice.revoke_device(phone_id).unwrap();
+    [alice.get_inbox(), group].into_iter().for_each(|topic| alice.set_control_synced(topic, true));
+    alice.finish_work();
+    let has_key = |entry: &FeedEntry| entry.sequence > sequence && entry.kind == EventKind::Key;
+    assert!(alice.count_feed_entries(has_key) > 0, "the revocation waits for the lookup");
+}

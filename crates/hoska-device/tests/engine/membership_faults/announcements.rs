@@ -341,7 +341,6 @@ fn exported_addition_by_a_stale_sibling_of_a_former_admin_gives_no_earlier_messa
 }
 
 #[test]
-
 fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut phone, mut member]) = create_group_with_two_admins(relay);
@@ -355,7 +354,6 @@ fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
 }
 
 #[test]
-
 fn exported_addition_by_a_removed_admin_gives_no_earlier_message() {
     let relay = &mut Relay::default();
     let (group, [mut alice, mut admin, _]) = create_group_with_two_admins(relay);

@@ -155,3 +155,25 @@ fn new_sibling_of_another_member_gets_the_history_during_the_block() {
     assert_eq!(tablet.get_texts(scene.group), ["during"]);
     assert_eq!(tablet.find_sealing_blocker(scene.group).unwrap().unwrap().kind, REVERTED);
 }
+
+#[test]
+fn removal_that_a_revoked_phone_backdates_after_the_decision_blocks_nobody() {
+    let relay = &mut Relay::default();
+    let [mut laptop, mut bob, mut carol, mut accomplice] =
+        ["alice", "bob", "carol", "accomplice"].map(Peer::create_user);
+    let group = create_group(relay, &mut laptop, &mut [&mut bob, &mut carol]);
+    let mut phone = link_device(relay, &mut laptop, "phone");
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    relay.connect(&mut [&mut laptop, &mut bob]);
+
+    phone.add_members(group, &[accomplice.get_contact()], Role::Admin).unwrap();
+    phone.set_role(group, laptop.get_user_id(), Role::Member).unwrap();
+    accomplice.pull(&mut phone);
+    accomplice.remove(group, &mut laptop);
+    forward_export(relay, &mut accomplice);
+    // Carol gets the revocation and the removal together.
+    save_text(relay, group, &mut carol, "from carol");
+    save_text(relay, group, &mut bob, "from bob");
+    relay.connect(&mut [&mut laptop]);
+    assert_eq!(laptop.get_texts(group), ["from carol", "from bob"]);
+}
