@@ -27,6 +27,7 @@ struct Names {
     group: String,
     /// The live devices of each member.
     members: HashMap<UserId, Vec<DeviceId>>,
+    provisionally_marked_device_ids: Vec<DeviceId>,
 }
 
 #[derive(Serialize)]
@@ -64,9 +65,13 @@ impl<'a> MessagePrinter<'a> {
     /// neither can imitate another message's first line.
     fn format(&mut self, group_id: GroupId, message: &Message) -> Result<Vec<String>, Error> {
         if !self.names.contains_key(&group_id) {
-            let GroupDetails { summary, members, .. } = self.client.get_group(group_id)?;
+            let GroupDetails { summary, members, provisionally_marked_device_ids, .. } =
+                self.client.get_group(group_id)?;
             let members = members.into_iter().map(|it| (it.user_id, it.device_ids)).collect();
-            self.names.insert(group_id, Names { group: summary.name, members });
+            self.names.insert(
+                group_id,
+                Names { group: summary.name, members, provisionally_marked_device_ids },
+            );
         }
         let names = &self.names[&group_id];
         let mut heading = format!(
@@ -86,7 +91,10 @@ impl<'a> MessagePrinter<'a> {
             heading += &format!(" in {}", names.group);
         }
         let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
-        let remarks = list_remarks(message).chain(self.list_missing_recipients(group_id, message)?);
+        let is_provisional =
+            names.provisionally_marked_device_ids.contains(&message.author_device_id);
+        let remarks = list_remarks(message, is_provisional)
+            .chain(self.list_missing_recipients(group_id, message)?);
         let remarks = remarks.map(|remark| format!("  [{remark}]"));
         let text_lines = text.lines().map(|line| format!("    {line}"));
         Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
@@ -131,12 +139,14 @@ pub fn format_location(Location { latitude, longitude, accuracy_meters }: Locati
     format!("at {latitude:.decimal_count$}, {longitude:.decimal_count$} ± {meters} m")
 }
 
-fn list_remarks(message: &Message) -> impl Iterator<Item = String> {
+fn list_remarks(message: &Message, is_provisional: bool) -> impl Iterator<Item = String> {
     let Message { urgent, after_removal, follows_gap, parent, location, attachment, .. } = message;
     let remarks = [
         urgent.then(|| "urgent".to_owned()),
         message.has_urgent_mark.then(|| format!("not dismissed: {}", message.event_id)),
         after_removal.then(|| "may have been sent after the author's removal".to_owned()),
+        (*after_removal && is_provisional)
+            .then(|| "that can change when an admin connects".to_owned()),
         message.sealed_unsynced.then(|| UNSYNCED_REMARK.to_owned()),
         follows_gap.then(|| "an earlier message of this author is missing".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),

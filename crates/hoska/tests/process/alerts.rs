@@ -152,3 +152,17 @@ fn unopened_keys_are_dismissed_only_by_the_command_that_the_warning_prints() {
     alice.import_from(&dana);
     assert_eq!(alice.list_texts(group_id), ["help"]);
 }
+
+#[test]
+fn mark_after_an_offline_removal_is_shown_as_provisional() {
+    let fixture = Fixture::start(2);
+    let [alice, eve] = ["alice", "eve"].map(|name| fixture.start_user(name, OFFLINE));
+    let group_id = alice.create_group_with("Shelter", &[&eve]);
+    eve.import_from(&alice);
+    alice.remove_member(group_id, eve.get_user_id(), None).unwrap();
+    alice.seal_drafts();
+    eve.send_text(group_id, "late");
+    alice.import_from(&eve);
+    let messages = run_command(&alice.data_directory, &["read", "Shelter"]).expect_success();
+    assert!(messages.contains("that can change when an admin connects"), "{messages}");
+}

@@ -128,6 +128,7 @@ testEachScreen(
     await findRow(page, "Trust me").waitFor();
     await bao.importFrom(amina);
     await page.getByText("2 messages from Carlos may have been sent after removal").waitFor();
+    await page.getByText("This can change when an admin connects").waitFor();
     await page.getByText("Trust me").waitFor({ state: "detached" });
     await clickButton(page, "Show");
     assert.deepEqual(await listTexts(page), ["Open the gates", "Trust me"]);

@@ -50,7 +50,7 @@
 /** @typedef {{user_id: string, name: string, role: Member["role"] | null, is_removal: boolean, error: string | null}} QueuedChange */
 /** @typedef {{name: string, error: string | null}} QueuedRename */
 /** @typedef {{name: string, contacts: string[], direct: boolean, predecessor?: string}} NewGroup */
-/** @typedef {GroupSummary & {unopened_keys: string[], unsynced_sealing: "allow" | "hold", predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
+/** @typedef {GroupSummary & {provisionally_marked_device_ids: string[], unopened_keys: string[], unsynced_sealing: "allow" | "hold", predecessor: string | null, members: Member[], missed_count: number, dropped_users: DroppedUser[], members_with_absence: string[], queued_changes: QueuedChange[], queued_rename: QueuedRename | null}} GroupDetails */
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */

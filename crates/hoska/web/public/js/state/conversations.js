@@ -8,6 +8,7 @@ import { isNewer } from "./history.js";
  * @typedef {object} GroupExtras
  * @property {Member[]} members
  * @property {number} missed_count Messages that relays deleted before this device had them.
+ * @property {string[]} provisionally_marked_device_ids Their `after_removal` marks can change.
  * @property {string | null} [predecessor] The group that this one replaces.
  * @property {Message | null} lastMessage
  */

@@ -218,10 +218,11 @@ export class Store {
 
     this.#restartStallTimer();
     // New messages may be ones that were missed.
-    const { members, missed_count, predecessor } =
+    const { members, missed_count, predecessor, provisionally_marked_device_ids } =
       cached?.missed_count === 0 ? cached : await this.api.getGroup(group_id);
     const { messages } = await this.api.listMessages(group_id, { order: "descending", limit: 1 });
-    return { ...summary, members, missed_count, predecessor, lastMessage: messages.at(0) ?? null };
+    const details = { members, missed_count, predecessor, provisionally_marked_device_ids };
+    return { ...summary, ...details, lastMessage: messages.at(0) ?? null };
   }
 
   /** @param {number} after */

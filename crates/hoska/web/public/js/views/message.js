@@ -48,6 +48,7 @@ const STATE_LABELS = {
   failed: ["alert", "Failed", "Cannot be sent"],
 };
 
+const PROVISIONAL_TEXT = ". This can change when an admin connects.";
 const UNSYNCED_TEXT =
   "Relays had not confirmed the members, so someone whose removal had not arrived can read it.";
 
@@ -78,7 +79,12 @@ function renderMessage(row, actions) {
       !isContinuation &&
       createText(`author ${getColorClass(author_user_id)}`, author),
     urgent && createUrgentTag(),
-    after_removal && createBox("hint", "May have been sent after the author's removal"),
+    after_removal &&
+      createBox(
+        "hint",
+        "May have been sent after the author's removal",
+        row.isProvisional && PROVISIONAL_TEXT,
+      ),
     renderQuotation(row.quotation, message.parent, actions),
     attachment &&
       renderAttachment(attachment, row.download, {
@@ -230,7 +236,7 @@ function renderDraft({ operation, quotation, canEdit, isWithdrawing }, actions) 
  * @param {CollapsedRow} row
  * @param {RowActions} actions
  */
-function renderCollapsed({ messages }, actions) {
+function renderCollapsed({ messages, isProvisional }, actions) {
   const names = [...new Set(messages.map(({ author_name }) => author_name))].join(", ");
   const urgentCount = messages.filter(({ urgent }) => urgent).length;
   const text = createElement(
@@ -240,7 +246,7 @@ function renderCollapsed({ messages }, actions) {
     createText("", names),
     " may have been sent after removal",
     urgentCount > 0 && ` (${urgentCount.toLocaleString()} urgent)`,
-    ". This can change when an admin connects.",
+    isProvisional && PROVISIONAL_TEXT,
   );
   const button = createButton("Show", () => actions.expand(messages), { className: "link-button" });
   return createRow(createBox("remark", createIcon("lock"), text, button));

@@ -34,10 +34,11 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
  * @property {Pick<Operation, "state" | "relays" | "error"> | null} progress
  * @property {{count: number, total: number} | null} receipts Of an own, urgent message in a group.
  * @property {Download | null} download
+ * @property {boolean} isProvisional Whether its `after_removal` mark can change.
  * @property {boolean} canReply
  */
 
-/** @typedef {{kind: "collapsed", key: string, messages: Message[]}} CollapsedRow */
+/** @typedef {{kind: "collapsed", key: string, messages: Message[], isProvisional?: boolean}} CollapsedRow */
 /** @typedef {{kind: "draft", key: string, operation: Operation}} DraftItem */
 /** @typedef {DraftItem & {quotation: Quotation, canEdit: boolean, isWithdrawing: boolean}} DraftRow */
 /** @typedef {MessageRow | CollapsedRow | DraftRow} Row */
@@ -131,7 +132,9 @@ export class RowBuilder {
   buildRow(index) {
     const item = this.#items[index];
     const { isDirect, canSend } = this.#thread.conversation;
-    if (item.kind === "collapsed") return item;
+    if (item.kind === "collapsed") {
+      return { ...item, isProvisional: item.messages.some((it) => this.#hasProvisionalMark(it)) };
+    }
     if (item.kind === "draft") {
       const quotation = this.#buildQuotation(item.operation);
       const isWithdrawing = this.#thread.withdrawnIds.has(item.key);
@@ -168,8 +171,15 @@ export class RowBuilder {
       progress,
       receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
       download: this.#downloads.getDownload(message, progress !== null),
+      isProvisional: this.#hasProvisionalMark(message),
       canReply: canSend,
     };
+  }
+
+  /** @param {Message} message */
+  #hasProvisionalMark({ after_removal, group_id, author_device_id }) {
+    const group = this.#thread.conversation.groups.find((it) => it.group_id === group_id);
+    return after_removal && !!group?.provisionally_marked_device_ids.includes(author_device_id);
   }
 
   /** @param {Message} message */
