@@ -36,7 +36,8 @@ background tab would not. A new link now always reloads the page, and the path t
 that port can read the storage, and with `ssh -L` the browser is on another machine.
 
 **A recovered send is completed, not offered.** The user has pressed Send, and a queued message also leaves whenever it can. It carries the members
-of that moment, and the device's check for edited drafts refuses it if somebody has joined since.
+of that moment, and the device's check for edited drafts refuses it if somebody has joined since. A queued addition refuses it too, because nothing shows
+whether that was made before the press; the tab then only asks whether the send had already succeeded.
 
 | Rejected | Why |
 |---|---|
@@ -64,5 +65,4 @@ messages of a program that numbers its keys per group (`bugs/successor-is-merged
 - The port is predictable. Another local user could take it while the device is down, as with `--port`. The device then uses another port.
 - If the port changes or the browser has no storage, only the old tab has the text. It says so, and has Copy.
 - Files that the device had not stored are not kept in the browser. The recovered message names them, and is not sent without them.
-- An addition that is still queued when a send is recovered is not compared with the members of the press.
 - A save that times out can reach the device after the send. That leaves a card with the sent text. It was not observed.

@@ -120,20 +120,25 @@ testEachScreen(
   },
 );
 
-testEachScreen("a recovered send is refused if a user has joined since", async (fixture) => {
-  const { amina, groupId, page } = await sendToPausedDevice(fixture);
-  const [dana] = await fixture.startOfflineDevices(["Dana"]);
-  await amina.restart({ isOffline: true });
-  const contacts = [(await dana.getIdentity()).contact];
-  await amina.call("POST", `groups/${groupId}/members`, { contacts });
-  await amina.exportLines();
-  const newPage = await fixture.openTab(amina, page.context());
-  await newPage.getByText("A message was not sent in Water").waitFor();
-  await openConversation(newPage, "Water");
-  await newPage.getByText("Dana was added after the message was first written").waitFor();
-  await newPage.getByText("The bridge is NOT safe").waitFor();
-  assert.deepEqual(await amina.listOperations(groupId), []);
-});
+for (const isSealed of [true, false]) {
+  const state = isSealed ? "sealed" : "queued";
+  testEachScreen(`a recovered send is refused after a ${state} addition`, async (fixture) => {
+    const { amina, groupId, page } = await sendToPausedDevice(fixture);
+    const [dana] = await fixture.startOfflineDevices(["Dana"]);
+    await amina.restart({ isOffline: true });
+    await amina.sendTexts(groupId, ["Ahead of the addition"]);
+    const contacts = [(await dana.getIdentity()).contact];
+    await amina.call("POST", `groups/${groupId}/members`, { contacts });
+    if (isSealed) await amina.exportLines();
+    const newPage = await fixture.openTab(amina, page.context());
+    await newPage.getByText("A message was not sent in Water").waitFor();
+    await openConversation(newPage, "Water");
+    await findOtherComposition(newPage, "The bridge is NOT safe")
+      .getByText(/Dana (was|is being) added/)
+      .waitFor();
+    assert.equal((await amina.listOperations(groupId)).length, 1);
+  });
+}
 
 testEachScreen("replies to a stopped device stay apart across its restart", async (fixture) => {
   const { bao, groupId, page, startReply, parentIds } = await startQuestions(fixture);

@@ -47,6 +47,8 @@ const EMPTY_FIELDS = {
   location: null,
   excluded_user_ids: [],
 };
+/** The device looks at the idempotency key before the version. */
+const IMPOSSIBLE_VERSION = "none";
 const FAILED_UPLOAD_TEXT = "Remove the file that could not be attached";
 
 export class Composition {
@@ -255,8 +257,10 @@ export class Composition {
    * Makes one request for the pending send, which the device answers equally each time.
    * @param {string} destinationId The group to send to.
    * @param {string[]} joinerIds The users who were not members when the user pressed Send.
+   * @param {string | null} refusal If set, it only asks whether an earlier request has succeeded,
+   *   and otherwise fails with this text.
    */
-  requestSend(destinationId, joinerIds) {
+  requestSend(destinationId, joinerIds, refusal) {
     return this.#queue.run(async () => {
       const state = this.#state;
       if (this.uploads.length > 0) throw new Error(FAILED_UPLOAD_TEXT);
@@ -271,10 +275,11 @@ export class Composition {
             file_ids: this.files.map(({ file_id }) => file_id),
             group_id: destinationId,
             idempotency_key: state.pendingSend?.key ?? "",
-            expected_version: state.storedVersion,
+            expected_version: refusal ? IMPOSSIBLE_VERSION : state.storedVersion,
           });
         } catch (error) {
           if (!hasErrorCode(error, "conflict")) throw error;
+          if (refusal) throw new Error(refusal, { cause: error });
           if (this.#resolveConflict(await this.#api.getComposition(this))) continue;
           const message = "Another window has changed or sent it. Check the messages.";
           throw new Error(message, { cause: error });

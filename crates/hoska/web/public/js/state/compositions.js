@@ -131,7 +131,7 @@ export class Compositions {
       if (outdated && !outdated.isUnconfirmed) this.#items.delete(outdated);
       const composition = this.#create(snapshot);
       this.#items.add(composition);
-      if (composition.pendingSend) this.#enqueueSend(composition, conversation);
+      if (composition.pendingSend) this.#enqueueSend(composition, conversation, true);
       if (outdated === this.current && !this.#items.has(outdated)) this.current = null;
       this.#handleChange();
     }
@@ -158,7 +158,7 @@ export class Compositions {
    * @param {Composition} composition
    * @param {Conversation} conversation
    */
-  #enqueueSend(composition, conversation) {
+  #enqueueSend(composition, conversation, isRecovered = false) {
     const key = conversation.peer?.user_id ?? conversation.id;
     const queue = this.#sendQueues.get(key) ?? new TaskQueue();
     this.#sendQueues.set(key, queue);
@@ -168,7 +168,7 @@ export class Compositions {
       while (pendingSend && composition.pendingSend === pendingSend) {
         const latest = this.#store.findConversation(conversation.id) ?? conversation;
         try {
-          await this.#requestSend(composition, latest, pendingSend.memberIds);
+          await this.#requestSend(composition, latest, pendingSend.memberIds, isRecovered);
           this.#items.delete(composition);
           this.#handleChange();
           return true;
@@ -185,13 +185,19 @@ export class Compositions {
    * @param {Composition} composition
    * @param {Conversation} conversation
    * @param {string[]} memberIds The members when the user pressed Send.
+   * @param {boolean} isRecovered Whether the user pressed it in an earlier tab.
    */
-  async #requestSend(composition, conversation, memberIds) {
+  async #requestSend(composition, conversation, memberIds, isRecovered) {
     const { parent: parentId } = composition.fields;
     const parent = parentId ? await this.#store.findMessage(conversation, parentId) : null;
     const currentIds = conversation.members.map(({ user_id }) => user_id);
     const joinerIds = currentIds.filter((id) => !memberIds.includes(id));
-    await composition.requestSend(parent?.group_id ?? conversation.id, joinerIds);
+    const groupId = parent?.group_id ?? conversation.id;
+    // Nothing shows whether a queued addition was made before the press or after it.
+    const changes = isRecovered ? (await this.#store.api.getGroup(groupId)).queued_changes : [];
+    const addition = changes.find(({ role, error }) => role && !error);
+    const refusal = addition ? `${addition.name} is being added, and would read it` : null;
+    await composition.requestSend(groupId, joinerIds, refusal);
   }
 
   /**
