@@ -31,6 +31,8 @@ still act: it is free for a tab with a newer token, and for any tab once the own
 background tab would not. A new link now always reloads the page, and the path that swapped the token is deleted.
 
 **The device derives its port from its ID.** Local storage belongs to an origin, so this is what lets the next page find the entry.
+The first range, 49152 and above, overlapped the ports of outgoing connections. A browser test failed once on a busy machine, where I then counted 13% of the overlap as
+taken, against 0.2% of the ports from 61000 on, which it uses now. The browser tests pass the port explicitly, because another test's device can still take it.
 
 **The entry is encrypted** with AES-GCM of WebCrypto, under a key that the device derives from its seed. Any later program on
 that port can read the storage, and with `ssh -L` the browser is on another machine.

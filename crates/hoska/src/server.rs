@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,8 +32,8 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// With [`MAX_HEAD_SIZE`], this bounds the memory that callers without the token can occupy.
 const MAX_UNAUTHENTICATED_COUNT: u64 = 256;
 const MAX_HEAD_SIZE: usize = 128 << 10;
-/// No service has a port from here on. Its two high bits are set, and no others.
-const FIRST_DYNAMIC_PORT: u16 = 49_152;
+/// No service is assigned these ports, and Linux does not use them for outgoing connections.
+const USUAL_PORTS: Range<u16> = 61_000..u16::MAX;
 
 /// A bound socket for the API of one device.
 pub struct Server {
@@ -58,8 +59,8 @@ impl Server {
     /// browser keeps unsent input per port, so a tab can continue that of the device's previous run.
     pub async fn bind_usual_port(device_id: DeviceId) -> Result<Self, Error> {
         let hash = blake3::hash(device_id.to_string().as_bytes());
-        let port =
-            u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]]) | FIRST_DYNAMIC_PORT;
+        let number = u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]]);
+        let port = USUAL_PORTS.start + number % (USUAL_PORTS.end - USUAL_PORTS.start);
         match Self::bind(port).await {
             Ok(server) => Ok(server),
             Err(_) => Self::bind(0).await,
@@ -150,4 +151,28 @@ fn measure_head(request: &Request<Incoming>) -> usize {
 /// need no more than one.
 pub fn build_runtime() -> Result<Runtime, Error> {
     Ok(Builder::new_current_thread().enable_all().build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn device_gets_its_port_again_or_else_a_free_one() {
+        let bind = async |id| Server::bind_usual_port(id).await.unwrap();
+        let get_port = |server: &Server| server.listener.local_addr().unwrap().port();
+        build_runtime().unwrap().block_on(async {
+            // Another process may have the port of any one device.
+            for id in (0..10).map(|_| DeviceId(rand::random())) {
+                let first = bind(id).await;
+                let port = get_port(&first);
+                assert_ne!(get_port(&bind(id).await), port);
+                drop(first);
+                if USUAL_PORTS.contains(&port) && get_port(&bind(id).await) == port {
+                    return;
+                }
+            }
+            panic!("no device got its port again");
+        });
+    }
 }

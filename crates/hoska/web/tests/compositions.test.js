@@ -83,7 +83,7 @@ for (const isClosed of [false, true]) {
       const { amina, groupId, page } = await sendToPausedDevice(fixture);
       const context = page.context();
       if (isClosed) await page.close();
-      await amina.restart({ isOffline: true });
+      await amina.restart({ isOffline: true, port: amina.port });
       const newPage = await fixture.openTab(amina, context);
       const [operation] = await waitForOperations(amina, groupId, 1);
       assert.equal(operation.text, "The bridge is NOT safe");
@@ -125,7 +125,7 @@ for (const isSealed of [true, false]) {
   testEachScreen(`a recovered send is refused after a ${state} addition`, async (fixture) => {
     const { amina, groupId, page } = await sendToPausedDevice(fixture);
     const [dana] = await fixture.startOfflineDevices(["Dana"]);
-    await amina.restart({ isOffline: true });
+    await amina.restart({ isOffline: true, port: amina.port });
     await amina.sendTexts(groupId, ["Ahead of the addition"]);
     const contacts = [(await dana.getIdentity()).contact];
     await amina.call("POST", `groups/${groupId}/members`, { contacts });
