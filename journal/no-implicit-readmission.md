@@ -30,8 +30,9 @@ This deleted the automatic restoration, the rule that made a gap "due", and the 
 | Record it at the end of each transaction in which the device is in the group. | Chosen. A batch that contains both branches records nothing. A catch-up that is split exactly between them still can. |
 | Use the history alone. | Rejected. The creator demotes her remover concurrently and rejects the removal in her own ratification. `remover_stays_blocked_although_the_creator_rejects_the_removal` is that case. |
 
-The proposal counted a void removal only if the creator had excluded its *author*. I count it if any exclusion by the creator that awaits a ratification makes it void. Otherwise her laptop
-revokes the phone that had promoted the remover, and members who were offline seal for her until she ratifies.
+The proposal counted a void removal only if the creator had excluded its *author*. I first counted any exclusion by the creator that awaits a ratification, because her laptop
+can also revoke the phone that had promoted the remover. That was still too narrow: the simulator had a third admin remove the remover concurrently, and a member sealed for the creator
+before that admin ratified. Whose exclusion it is does not matter, so a removal now counts while any pending ratification could confirm it.
 
 ## Which gaps are listed
 

@@ -50,6 +50,11 @@ A further removal now lets the running round finish if anything waits for it, an
 Each is one run of the same seed on a machine whose CPU was saturated by other work, so they show only that the starvation is gone. I did not measure the two changes separately.
 Queued admissions starved in the same way with an empty outbox, and I added that case afterwards.
 
+## Review
+
+Another model reviewed the tests whose expectations changed, by reading, and found none weaker beyond the end of automatic restoration. It named four that could pass for a wrong reason,
+such as a draft that is lost instead of queued. They now assert the blocker, the membership or the restored users.
+
 ## What I kept
 
 The lookup for a *sealed* grant still delays the other work of its group. That work uploads the admission and then the keys that follow it, and running it earlier

@@ -13,7 +13,7 @@ It did not review the rewritten `hoska-relay/tests/core/invitations.rs` line by 
 | Simulator: a reverted removal exempts a draft, and makes its blocker true | It counts void removals that the device never had in effect. A revoked phone that could stop a group would pass. | Count only applied removals. An engine test now has that history. |
 | Simulator: a held draft has no deadline with two relays down or any link cut | Quorums promise evidence in some of those states. | Derive it from the read quorum. |
 | Simulator: exits are sought among the remedies that devices offer | A device that offers none is counted, and is no violation. | Take the available admins from the model. |
-| Two engine tests of exported additions withhold the inviting key, or no longer export | They hide that an export now makes the admin's own connection invite a revoked device. | Document it, and keep the old steps as an expected failure. |
+| Two engine tests of exported additions withhold the inviting key, or no longer export | They hide that an export now makes the admin's own connection invite a revoked device. | Its author fixed the product: an export invites nobody, and both tests have their old steps. |
 
 ## Accepted
 

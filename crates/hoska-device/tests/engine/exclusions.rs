@@ -29,13 +29,15 @@ impl Branch {
     }
 
     /// Checks that the exclusion of `author` has cost the others nothing, once `decider` has synced.
-    fn check_nothing_is_lost(mut self, decider: &mut Peer) {
+    fn check_nothing_is_lost(mut self, decider: &mut Peer, is_exported: bool) {
         let group = self.group;
         decider.pull(&mut self.bob);
         decider.finish_sync(group);
         // Only a message that was exported before the decision needs a restoration.
-        let has_gap = decider.get_texts(group).iter().any(|text| text == "meanwhile");
-        assert_eq!(decider.restore_absent_users(group).unwrap().len(), if has_gap { 2 } else { 0 });
+        let mut absent_ids = Vec::from([&mut self.helper, &mut self.carol].map(Peer::get_user_id));
+        absent_ids.retain(|_| is_exported);
+        absent_ids.sort_unstable();
+        assert_eq!(decider.restore_absent_users(group).unwrap(), absent_ids);
         decider.send_text(group, "after");
         let expected = decider.get_texts(group);
         for peer in [&mut self.bob, &mut self.helper, &mut self.carol, &mut self.author] {
@@ -84,7 +86,7 @@ fn offline_revocation_loses_nothing() {
             laptop.send_text(branch.group, "meanwhile");
             branch.bob.pull(&mut laptop);
         }
-        branch.check_nothing_is_lost(&mut laptop);
+        branch.check_nothing_is_lost(&mut laptop, is_exported);
     }
 }
 
@@ -116,7 +118,7 @@ fn offline_removal_of_an_admin_loses_nothing() {
             alice.send_text(branch.group, "meanwhile");
             branch.bob.pull(&mut alice);
         }
-        branch.check_nothing_is_lost(&mut alice);
+        branch.check_nothing_is_lost(&mut alice, is_exported);
     }
 }
 
@@ -132,7 +134,7 @@ fn leave_from_a_stale_sibling_loses_nothing() {
     let user_id = laptop.get_user_id();
     laptop.remove_member(group, user_id, None).unwrap();
     alice.pull(&mut laptop);
-    branch.check_nothing_is_lost(&mut alice);
+    branch.check_nothing_is_lost(&mut alice, false);
 }
 
 #[test]
@@ -216,7 +218,7 @@ fn admin_who_leaves_replaces_its_phone_and_rejoins_ejects_nobody() {
     replacement.revoke_device(branch.author.get_device_id()).unwrap();
     alice.add_members(group, &[replacement.get_contact()], Role::Admin).unwrap();
     assert_eq!(alice.get_member_names(group), ["admin", "alice", "bob", "carol", "helper"]);
-    branch.check_nothing_is_lost(&mut alice);
+    branch.check_nothing_is_lost(&mut alice, false);
 }
 
 #[test]

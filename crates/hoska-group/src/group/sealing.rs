@@ -40,7 +40,7 @@ impl Group {
 
     /// Lists the removals in spite of which the creator is a member, without a grant by an admin who
     /// is independent of it. A void one counts only if it is in `once_effective_ids`, or if it is void
-    /// by the creator's own exclusions that await a ratification.
+    /// only by exclusions that await a ratification.
     pub fn list_reverted_removals(&self, once_effective_ids: &[EventId]) -> Vec<EventId> {
         let removals = self.get_sealing_state().creator_removals.iter();
         let is_reverted = |removal: &&CreatorRemoval| {

@@ -12,7 +12,7 @@ pub(crate) struct CreatorRemoval {
     pub(crate) id: EventId,
     /// Whether it ends the creator's original grant now.
     pub(crate) is_in_effect: bool,
-    /// Whether it is not void, or void only by the creator's exclusions that await a ratification.
+    /// Whether it is not void, or void only by exclusions that await a ratification.
     pub(crate) stands: bool,
 }
 
@@ -32,7 +32,7 @@ impl Evaluation<'_> {
         if changes.is_empty() {
             return Vec::new();
         }
-        let mut lenient = self.ignore_unratified(|_, exclusion| exclusion.get_author() == creator);
+        let mut lenient = self.ignore_unratified(|_, _| true);
         let describe_removal = |change: ChangeIndex| CreatorRemoval {
             id: change_log.changes[change].id,
             is_in_effect: self

@@ -350,6 +350,7 @@ fn exported_addition_by_a_stale_sibling_of_a_leaver_gives_no_earlier_message() {
     save_text(relay, group, &mut member, "secret");
     let mut joiner = export_addition(relay, group, &mut laptop);
     relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
     assert_eq!(joiner.get_texts(group), NO_TEXTS);
 }
 
@@ -362,5 +363,6 @@ fn exported_addition_by_a_removed_admin_gives_no_earlier_message() {
     upload_export(relay, &mut alice);
     let mut joiner = export_addition(relay, group, &mut admin);
     relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
     assert_eq!(joiner.get_texts(group), NO_TEXTS);
 }

@@ -331,4 +331,6 @@ fn saved_removal_of_the_creator_binds_before_its_revoking_device_connects() {
     save_text(relay, group, &mut bob, "secret");
     laptop.deliver(relay.envelopes.clone());
     assert_eq!(laptop.get_texts(group), NO_TEXTS);
+    let draft = bob.list_unsaved_operations(group, 10).unwrap().pop().unwrap();
+    assert_eq!(draft.blocker.unwrap().kind, BlockerKind::RevertedExclusion);
 }

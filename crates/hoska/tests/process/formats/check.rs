@@ -115,11 +115,13 @@ fn check_store(device: &DeviceProcess, expected: &Expected, is_restored: bool) {
             operation["error"] = Value::Null;
             assert!(std::mem::replace(&mut operation["blocker"], blocker.clone()).is_null());
         }
-        actual["operations"][0]["blocker"] = blocker.clone();
+        assert!(
+            std::mem::replace(&mut actual["operations"][0]["blocker"], blocker.clone()).is_null()
+        );
         let mut groups = actual["groups"].as_array_mut().unwrap().iter_mut();
         let group = groups.find(|it| it["details"]["group_id"] == group_id.to_string()).unwrap();
         assert_eq!(std::mem::replace(&mut group["details"]["restored_count"], 0.into()), 1);
-        group["details"]["sealing_blocker"] = blocker;
+        assert!(std::mem::replace(&mut group["details"]["sealing_blocker"], blocker).is_null());
     } else {
         let time = actual["operations"][0]["sent_at_ms"].as_u64().unwrap();
         let original_time = (time - POSTDATING_SECONDS * 1000).to_string();
