@@ -13,6 +13,7 @@ use crate::edge::Quotas;
 use crate::endpoint::Time;
 use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
+use crate::partition_set::PartitionSet;
 
 #[cfg(feature = "test-hooks")]
 type OmissionFilter = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
@@ -30,6 +31,14 @@ pub(crate) enum Confirmation {
     Inherited,
 }
 
+/// The partitions whose replicas are all known to have one version of the directory.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DirectoryAgreement {
+    pub version: u64,
+    pub partitions: PartitionSet,
+    pub expires_at: Time,
+}
+
 pub(crate) struct Context {
     pub id: RelayId,
     pub key: SigningKey,
@@ -39,8 +48,7 @@ pub(crate) struct Context {
     /// See [`RelayStatus::awaited_relays`].
     pub awaited_relays: Mutex<Vec<RelayId>>,
     pub directory_confirmation: Mutex<Confirmation>,
-    /// The directory version that all of its relays are known to have, and when that evidence expires.
-    pub unanimous_directory: Mutex<Option<(u64, Time)>>,
+    pub directory_agreement: Mutex<DirectoryAgreement>,
     /// The last directory version that the relay has tried to save, and whether a restart would have it.
     pub saved_directory: Mutex<(u64, bool)>,
     pub quotas: Quotas,
@@ -61,7 +69,7 @@ impl Context {
             metrics,
             awaited_relays: Mutex::default(),
             directory_confirmation: Confirmation::Inherited.into(),
-            unanimous_directory: Mutex::default(),
+            directory_agreement: Mutex::default(),
             saved_directory: Mutex::default(),
             quotas,
             fragments,

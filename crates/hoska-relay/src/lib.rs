@@ -13,6 +13,7 @@
 //! runs the same components deterministically in one thread. `docs/relays.md` explains the design.
 
 pub mod admin;
+mod admission;
 pub mod config;
 mod context;
 mod cost;
@@ -22,6 +23,8 @@ pub mod files;
 mod fragments;
 mod message;
 mod metrics;
+mod partition_set;
+mod peers;
 pub mod ports;
 mod protocol;
 pub mod provision;
@@ -38,6 +41,7 @@ pub mod storage;
 mod store;
 mod topology;
 mod transport;
+mod workers;
 
 pub use config::{Limits, RelayConfig};
 pub use endpoint::{ConnectionKey, OutputState, Time};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hoska_wire::coverage::Coverage;
 use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, RelayFrame, Replica, ReplicaVersion, RequestId};
 use hoska_wire::query::Query;
@@ -14,7 +15,10 @@ use hoska_wire::{
 
 use crate::endpoint::{ConnectionKey, Time};
 use crate::fragments::UploadKey;
-use crate::protocol::{CopyReport, PeerFrame, PeerRequestId, PullRequest, ReplicationFrame};
+use crate::partition_set::PartitionSet;
+use crate::protocol::{
+    CopyReport, PeerFrame, PeerRequestId, PullRequest, ReplicationFrame, Transfer,
+};
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
 use crate::topology::{ActiveFallbackReplicas, Topology};
@@ -85,7 +89,17 @@ pub(crate) enum RouterInput {
 
     // From the replica and the readers.
     Send(Peer, PeerFrame),
-    SendCopyReport(Peer, CopyReport),
+    SendCopyReport(Peer, Box<CopyReport>),
+    /// The new value of [`crate::protocol::Watermark::unconfirmed`] for one peer. It precedes the
+    /// receipts of the events that have caused it.
+    UnconfirmedControl(Peer, PartitionSet),
+    /// Answers [`ReplicaInput::PullControl`]. With `is_complete`, the events are committed.
+    ControlPulled {
+        peer: Peer,
+        topic: Topic,
+        serial: u64,
+        is_complete: bool,
+    },
     /// A receipt for events that `primaries` may lack.
     FallbackReplicaReceipt {
         request: PeerRequest,
@@ -209,6 +223,13 @@ pub(crate) enum ReplicaInput {
     /// Asks for [`RouterInput::Digests`].
     ReadDigests(Vec<Topic>),
     RequestCopyReport(Peer, PeerRequestId),
+    /// Copies the control events of `topic` that `peer` stores now, for the quorum reads up to `serial`.
+    PullControl {
+        peer: Peer,
+        topic: Topic,
+        serial: u64,
+    },
+    Eligibility(Box<Eligibility>),
     LinkUp(Peer),
     LinkDown(RelayId),
     ActiveFallbackReplicas(ActiveFallbackReplicas),
@@ -225,13 +246,21 @@ pub(crate) enum ReplicaInput {
     Probe,
 }
 
+/// In which quorums this relay takes part, under the settings of `transfer`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Eligibility {
+    /// The partitions in which its receipts and watermarks count.
+    pub counting: PartitionSet,
+    pub transfer: Transfer,
+}
+
 pub(crate) enum ReadJob {
     Query {
         request: PeerRequest,
         requester: Requester,
         wrap_hint: WrapHint,
         query: Query,
-        is_complete: bool,
+        coverage: Coverage,
     },
     /// With the most bytes of a page of events.
     Pull(PeerRequest, PullRequest, u32),

@@ -1,23 +1,24 @@
 //! The frames between relays. Each pair shares one link, on which either side makes requests.
 
 use bytes::Bytes;
+use hoska_wire::coverage::Coverage;
+use hoska_wire::directory::SettingsId;
 use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::envelope::Preamble;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
-use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Confirmation;
 use crate::fragments::UploadKey;
+use crate::partition_set::PartitionSet;
 use crate::shares::Requester;
 use crate::store::{Bucket, IdPage, Listing};
-use crate::topology::PartitionSet;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/5";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/6";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
@@ -115,7 +116,10 @@ pub(crate) enum PeerFrame {
     Replication(ReplicationFrame),
     /// Asks for a [`CopyReport`] now and whenever it changes.
     RequestCopyReport(PeerRequestId),
-    CopyReport(CopyReport),
+    CopyReport(Box<CopyReport>),
+    /// Asks for a [`Watermark`] with this serial number.
+    RequestWatermark(u64),
+    Watermark(Box<Watermark>),
 
     /// Asks for the page of the directory that starts at this revocation.
     DirectoryRequest(u32),
@@ -128,7 +132,8 @@ pub(crate) enum PeerFrame {
 pub(crate) struct CopyReport {
     /// The receiver's last request.
     pub request_id: PeerRequestId,
-    pub scan: ScanProgress,
+    pub directory_version: u64,
+    pub scanned: Scanned,
     /// The partitions with unconfirmed events from before that request, or whose copying was
     /// interrupted or is overdue. The part of the scan that remains does not count.
     pub pending: PartitionSet,
@@ -137,6 +142,49 @@ pub(crate) struct CopyReport {
     pub stood_in: PartitionSet,
     /// True while the sender cannot read a part of its log, which may have events of any partition.
     pub has_unread_range: bool,
+    /// `pending` covers what the sender stored when this last changed.
+    pub transfer: Transfer,
+}
+
+/// The partitions whose scan a peer has confirmed, and whose changes it has been offered since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scanned {
+    /// For the control events.
+    pub control: PartitionSet,
+    /// For all events.
+    pub all: PartitionSet,
+}
+
+/// For which replica sets a store has every event that became binding under earlier ones. An old
+/// copy of a disk has an old value, which is still true of that copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub current: TransferredSets,
+    /// The value of `current` when the relay adopted its directory's settings.
+    pub previous: TransferredSets,
+}
+
+/// The part of a [`Transfer`] for the settings of one directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TransferredSets {
+    pub settings_id: SettingsId,
+    /// The size of each replica set.
+    pub replica_count: u8,
+    pub partitions: PartitionSet,
+}
+
+/// The state of a replica's control events when it received a request. It covers all partitions, so
+/// its cost does not depend on the number of queries that wait for it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Watermark {
+    /// That of the request.
+    pub serial: u64,
+    pub directory_version: u64,
+    /// The partitions that the sender is a replica of, but does not count in.
+    pub ineligible: PartitionSet,
+    /// The partitions that both are replicas of, in which the sender may store control events that
+    /// the receiver has not confirmed.
+    pub unconfirmed: PartitionSet,
 }
 
 /// What an edge needs to know to choose among replicas.
@@ -161,7 +209,7 @@ impl ReplicaState {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaAnswer {
-    pub is_complete: bool,
+    pub coverage: Coverage,
     pub retention_watermark: Epoch,
     pub answer: Answer,
 }
@@ -192,23 +240,23 @@ pub(crate) enum ReplicationFrame {
 pub(crate) enum ReplicationStream {
     /// What changed since the link came up.
     Recent,
-    /// Every topic that the receiver is primary replica to, once per link and directory.
-    Scan(ScanProgress),
+    /// What the sender stores of the partitions that the receiver is a replica of, once per link.
+    Scan,
 }
 
-/// How far a scan has come with the offer that carries this.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ScanProgress {
-    pub directory_version: u64,
-    /// Every lower partition has been offered completely.
-    pub next_partition: Partition,
+/// A part of a topic.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum OfferScope {
+    Topic,
+    /// All control events.
+    Control,
+    Bucket(Bucket),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct OfferItem {
     pub topic: Topic,
-    /// `None` for the whole topic.
-    pub bucket: Option<Bucket>,
+    pub scope: OfferScope,
     /// The number of the bucket's events that the receiver has confirmed already.
     pub skip: u64,
     pub fingerprint: Fingerprint,

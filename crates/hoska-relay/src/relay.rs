@@ -82,10 +82,11 @@ impl Relay {
         // The time distinguishes this relay's stores, and keeps the results reproducible.
         let store = Store::new(storage, StoreId((now.as_nanos() as u64).to_be_bytes()));
         let context = Context::new(key, limits, 1);
+        let replica = Replica::open(context.clone(), topology.clone(), store.clone(), now)?;
         Ok(Self {
-            replica: Replica::open(context.clone(), topology.clone(), store.clone(), now)?,
             shard: Shard::new(context.clone(), 0, topology.clone(), now),
-            router: Router::new(context.clone(), topology.clone(), now),
+            router: Router::new(context.clone(), topology.clone(), replica.get_transfer(), now),
+            replica,
             replica_inputs: Vec::new(),
             commit_duration: Duration::ZERO,
             commit_start_time: None,
@@ -193,7 +194,7 @@ impl Relay {
 
     fn run_replica(&mut self, now: Time) -> Result<(), StorageError> {
         if self.commit_start_time.take_if(|time| *time + self.commit_duration <= now).is_some() {
-            self.replica.commit()?;
+            self.replica.commit(now)?;
         }
         if self.commit_start_time.is_some() {
             return Ok(());
@@ -203,7 +204,7 @@ impl Relay {
             .try_for_each(|input| self.replica.handle_input(input, now))?;
         self.replica.advance(now)?;
         if self.commit_duration.is_zero() || !self.replica.has_staged_events() {
-            return self.replica.commit();
+            return self.replica.commit(now);
         }
         self.commit_start_time = Some(now);
         Ok(())

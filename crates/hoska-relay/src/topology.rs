@@ -1,12 +1,15 @@
 //! A verified directory with its placement computed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{BitAnd, BitOr, Sub};
 
-use hoska_wire::placement::{self, PARTITION_COUNT, PRIMARY_COUNT, Partition};
+use hoska_wire::directory::SettingsId;
+use hoska_wire::placement::{
+    FALLBACK_COUNT, PRIMARY_COUNT, Partition, Placement, Quorums, REPLICA_COUNT,
+};
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
 use hoska_wire::{Credential, Directory, RelayId, SignedDirectory};
-use serde::{Deserialize, Serialize};
+
+use crate::partition_set::{PartitionSet, iter_partitions};
 
 /// Which relays exist, what each stores, and which devices they admit.
 #[derive(Debug)]
@@ -14,7 +17,10 @@ pub struct Topology {
     operator_key: PublicKey,
     signed: SignedDirectory,
     directory: Directory,
-    rankings: Vec<Vec<RelayId>>,
+    settings_id: SettingsId,
+    /// Indexed by partition.
+    placements: Vec<Placement>,
+    roles: BTreeMap<RelayId, Roles>,
     revoked_credentials: BTreeSet<PublicKey>,
 }
 
@@ -22,10 +28,21 @@ impl Topology {
     /// Verifies `signed` and ranks the relays for every partition.
     pub fn new(operator_key: PublicKey, signed: SignedDirectory) -> Result<Self, InvalidSignature> {
         let directory = signed.verify(&operator_key)?.clone();
-        let rank = |partition| placement::rank_relays(&directory, partition);
-        let rankings = iter_partitions().map(rank).collect();
+        let placements = Vec::from_iter(
+            iter_partitions().map(|partition| Placement::new(&directory, partition)),
+        );
+        let (settings_id, roles) =
+            (directory.get_settings_id(), assign_roles(&directory, &placements));
         let revoked_credentials = directory.revoked_credentials.iter().copied().collect();
-        Ok(Self { operator_key, signed, directory, rankings, revoked_credentials })
+        Ok(Self {
+            operator_key,
+            signed,
+            directory,
+            settings_id,
+            placements,
+            roles,
+            revoked_credentials,
+        })
     }
 
     /// Returns the directory.
@@ -70,20 +87,41 @@ impl Topology {
         Self::new(self.operator_key, signed).ok()
     }
 
-    pub(crate) fn get_primaries(&self, partition: Partition) -> &[RelayId] {
-        self.split_ranking(partition).0
+    pub(crate) fn settings_id(&self) -> SettingsId {
+        self.settings_id
     }
 
-    pub(crate) fn get_fallback_replicas(&self, partition: Partition) -> &[RelayId] {
-        self.split_ranking(partition).1
+    pub(crate) fn get_placement(&self, partition: Partition) -> &Placement {
+        &self.placements[usize::from(partition)]
+    }
+
+    pub(crate) fn get_primaries(&self, partition: Partition) -> &[RelayId] {
+        self.get_placement(partition).primaries()
+    }
+
+    /// Returns the size of every replica set.
+    pub(crate) fn get_replica_count(&self) -> usize {
+        self.get_placement(0).replicas().len()
+    }
+
+    pub(crate) fn get_quorums(&self) -> Quorums {
+        self.get_placement(0).quorums()
     }
 
     pub(crate) fn is_primary(&self, relay: &RelayId, partition: Partition) -> bool {
         self.get_primaries(partition).contains(relay)
     }
 
-    pub(crate) fn list_primary_partitions(&self, relay: &RelayId) -> PartitionSet {
-        iter_partitions().filter(|partition| self.is_primary(relay, *partition)).collect()
+    pub(crate) fn get_roles(&self, relay: &RelayId) -> Roles {
+        self.roles.get(relay).copied().unwrap_or_default()
+    }
+
+    /// Iterates over the relays of the directory other than `own_id`.
+    pub(crate) fn iter_other_relays(
+        &self,
+        own_id: RelayId,
+    ) -> impl Iterator<Item = (&RelayId, &Roles)> {
+        self.roles.iter().filter(move |(id, _)| **id != own_id)
     }
 
     pub(crate) fn is_revoked(&self, client_key: &PublicKey) -> bool {
@@ -95,76 +133,43 @@ impl Topology {
         !self.is_revoked(client_key)
             && Credential::verify(&self.operator_key, client_key, signature).is_ok()
     }
-
-    fn split_ranking(&self, partition: Partition) -> (&[RelayId], &[RelayId]) {
-        let ranking = &self.rankings[usize::from(partition)];
-        ranking.split_at(PRIMARY_COUNT.min(ranking.len()))
-    }
 }
 
-pub(crate) fn iter_partitions() -> impl Iterator<Item = Partition> {
-    0..PARTITION_COUNT
+/// The partitions in which one relay has each role. Each set includes the previous one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Roles {
+    /// It stores all events.
+    pub primary: PartitionSet,
+    /// It stores the control events.
+    pub replica: PartitionSet,
+    /// It is expected to store saved events, as a replica, an early fallback or a draining relay.
+    pub candidate: PartitionSet,
+}
+
+fn assign_roles(directory: &Directory, placements: &[Placement]) -> BTreeMap<RelayId, Roles> {
+    let mut roles = BTreeMap::from_iter(directory.relays.iter().map(|relay| {
+        let candidate = if relay.is_draining { PartitionSet::ALL } else { PartitionSet::default() };
+        (relay.id, Roles { candidate, ..Roles::default() })
+    }));
+    for (partition, placement) in iter_partitions().zip(placements) {
+        let candidates = placement.ranking().iter().take(REPLICA_COUNT + FALLBACK_COUNT);
+        for (rank, id) in candidates.enumerate() {
+            let Roles { primary, replica, candidate } = roles.entry(*id).or_default();
+            candidate.insert(partition);
+            if rank < REPLICA_COUNT {
+                replica.insert(partition);
+            }
+            if rank < PRIMARY_COUNT {
+                primary.insert(partition);
+            }
+        }
+    }
+    roles
 }
 
 /// For each fallback replica, the partitions in which it answers queries because no primary replica
 /// is reachable.
 pub(crate) type ActiveFallbackReplicas = BTreeMap<RelayId, PartitionSet>;
-
-/// A set of partitions, one bit each.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PartitionSet([u64; PARTITION_COUNT as usize / 64]);
-
-impl PartitionSet {
-    pub const ALL: Self = Self([u64::MAX; _]);
-
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
-    pub fn contains(&self, partition: Partition) -> bool {
-        self.0[usize::from(partition / 64)] >> (partition % 64) & 1 == 1
-    }
-
-    pub fn insert(&mut self, partition: Partition) {
-        self.0[usize::from(partition / 64)] |= 1 << (partition % 64);
-    }
-}
-
-impl BitOr for PartitionSet {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
-    }
-}
-
-impl BitAnd for PartitionSet {
-    type Output = Self;
-
-    fn bitand(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
-    }
-}
-
-impl Sub for PartitionSet {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
-    }
-}
-
-impl FromIterator<Partition> for PartitionSet {
-    fn from_iter<I: IntoIterator<Item = Partition>>(partitions: I) -> Self {
-        let mut set = Self::default();
-        partitions.into_iter().for_each(|partition| set.insert(partition));
-        set
-    }
-}
 
 #[cfg(test)]
 mod tests {

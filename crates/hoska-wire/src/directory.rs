@@ -60,6 +60,14 @@ pub struct PastSettings {
     pub hash: u32,
 }
 
+/// Identifies the relays and retention period of a directory. Revocations do not change it, and a
+/// return to earlier settings has a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SettingsId {
+    history_length: u32,
+    hash: u32,
+}
+
 /// A [`Directory`] that has not been verified yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedDirectory {
@@ -111,6 +119,11 @@ impl Directory {
         self.version > previous.version
             && has_settings
             && previous.revoked_credentials.iter().all(|key| revoked_credentials.contains(key))
+    }
+
+    /// Returns the ID of the relays and the retention period.
+    pub fn get_settings_id(&self) -> SettingsId {
+        SettingsId { history_length: self.history.len() as u32, hash: self.hash_settings() }
     }
 
     fn has_settings_of(&self, other: &Self) -> bool {

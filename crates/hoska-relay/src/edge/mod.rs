@@ -1,6 +1,9 @@
-//! A share of an edge's device connections. Shards share only quotas and fragments, so each runs on a thread.
+//! The side of a relay that serves devices. Each [`Shard`] has a share of their connections, and
+//! shares only quotas and fragments, so it runs on a thread. The [`Coordinator`] connects all
+//! shards to the replicas.
 
 mod capacity;
+mod coordinator;
 mod fan_out;
 mod fragments;
 mod outbox;
@@ -21,6 +24,7 @@ use hoska_wire::signature::PublicKey;
 use hoska_wire::{RelayId, ShortId, Topic};
 
 use self::capacity::Candidates;
+pub(crate) use self::coordinator::Coordinator;
 use self::fan_out::TopicState;
 use self::page_queue::PageQueue;
 use self::queries::MAX_QUERY_MEMORY;

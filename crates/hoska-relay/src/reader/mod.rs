@@ -4,6 +4,7 @@ mod page;
 
 use std::collections::BTreeSet;
 
+use hoska_wire::coverage::{Coverage, ReplicaMask};
 use hoska_wire::query::{Answer, Difference, MAX_LISTED_IDS, Query, Range};
 use hoska_wire::{Class, Digest, Epoch, EventId, Fingerprint, Topic, WrapHint, reconcile};
 
@@ -19,14 +20,18 @@ const MAX_LISTED_BUCKETS: usize = 512;
 /// Performs `job` and appends its results to `messages`.
 pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) -> Result<()> {
     let damaged_events = match job {
-        ReadJob::Query { request, requester, wrap_hint, query, is_complete } => {
+        ReadJob::Query { request, requester, wrap_hint, query, mut coverage } => {
             let PeerRequest { peer, request_id, topic } = request;
             let mut reader = Reader::new(store, topic);
             let answer = reader.answer_query(&query, wrap_hint)?;
-            let is_complete = is_complete && reader.damaged_events.is_empty();
+            if !reader.damaged_events.is_empty() {
+                coverage = Coverage::default();
+            } else if store.damaged.contains_control(topic) {
+                coverage.replicas = ReplicaMask::default();
+            }
             // Read after the answer, so that it covers whatever was deleted before that.
             let retention_watermark = store.get_retention_watermark(&topic)?;
-            let result = Ok(ReplicaAnswer { is_complete, retention_watermark, answer });
+            let result = Ok(ReplicaAnswer { coverage, retention_watermark, answer });
             let (frame, cost) = (PeerFrame::Answer { request_id, result }, get_query_cost(&query));
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events

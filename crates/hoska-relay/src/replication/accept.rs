@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use hoska_wire::{RelayId, Topic};
 
 use super::Replica;
-use super::offer::MAX_OFFER_ITEMS;
 use super::pull::{Outcome, Purpose};
 use super::pull_work::PullWork;
+use super::scan::{MAX_OFFER_ITEMS, get_fingerprint};
 use crate::message::Peer;
 use crate::protocol::{OfferItem, PeerFrame, ReplicationFrame, ReplicationStream};
 use crate::storage::Result;
@@ -38,10 +38,6 @@ impl AcceptedOffers {
     pub fn remove_peer(&mut self, id: RelayId) {
         self.0.retain(|(peer, _), _| peer.id != id);
     }
-
-    fn has_scan(&self, id: RelayId) -> bool {
-        self.0.keys().any(|(peer, stream)| peer.id == id && *stream != ReplicationStream::Recent)
-    }
 }
 
 impl Replica {
@@ -52,9 +48,7 @@ impl Replica {
         items: Vec<OfferItem>,
     ) -> Result<()> {
         // An honest peer has one offer outstanding in each stream.
-        if self.accepted.0.contains_key(&(peer, stream))
-            || (stream != ReplicationStream::Recent && self.accepted.has_scan(peer.id))
-        {
+        if self.accepted.0.contains_key(&(peer, stream)) {
             return Ok(());
         }
         let mut offer = AcceptedOffer::default();
@@ -74,8 +68,9 @@ impl Replica {
                 }
                 None => false,
             };
-            let digest = store.get_digest(item.topic, item.bucket)?;
-            if has_other_expiries || digest.to_fingerprint() != item.fingerprint {
+            if has_other_expiries
+                || get_fingerprint(store, item.topic, item.scope)? != item.fingerprint
+            {
                 offer.queued.push_back(item);
             }
         }

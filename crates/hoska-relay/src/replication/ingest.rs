@@ -211,8 +211,9 @@ impl Replica {
     }
 
     fn sign_receipt(&mut self, publish: &Publish) -> Result<()> {
-        let receipt = Receipt::sign(&self.context.key, self.writer.store().id, None, &publish.ids);
         let request @ PeerRequest { topic, .. } = publish.request;
+        let (store_id, version) = (self.writer.store().id, self.find_quorum_version(&topic));
+        let receipt = Receipt::sign(&self.context.key, store_id, version, &publish.ids);
         if publish.has_fallback_replica {
             let primaries = self.report_fallback(topic, true)?;
             self.send_to_router(RouterInput::FallbackReplicaReceipt {

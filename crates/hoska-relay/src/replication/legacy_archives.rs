@@ -6,9 +6,10 @@ use hoska_wire::placement::Partition;
 use hoska_wire::{Class, Envelope, Seal, Topic};
 
 use super::Replica;
+use crate::endpoint::Time;
+use crate::partition_set::iter_partitions;
 use crate::storage::Result;
 use crate::store::{Bucket, EventCursor};
-use crate::topology::iter_partitions;
 
 const TOPIC_PREFIX: &[u8; 30] = b"hoska v1 archived invitations ";
 const ENTRIES_PER_COMMIT: usize = 1024;
@@ -17,13 +18,13 @@ const BUCKET: Bucket = Bucket { class: Class::Control, epoch: 0 };
 impl Replica {
     /// Stores each archived event in its inbox, and deletes the archives from the index. It runs at
     /// every start, because a rebuilt index lists the entries again until the log is compacted.
-    pub(super) fn convert_legacy_archives(&mut self) -> Result<()> {
+    pub(super) fn convert_legacy_archives(&mut self, now: Time) -> Result<()> {
         for topic in iter_partitions().map(get_archive_topic) {
             let entry_count = self.writer.store().get_digest(topic, Some(BUCKET))?.count;
             for page in (0..entry_count.div_ceil(ENTRIES_PER_COMMIT as u64)).rev() {
                 let position = page * ENTRIES_PER_COMMIT as u64;
                 self.convert_entries(EventCursor { topic, bucket: BUCKET, position })?;
-                self.commit()?;
+                self.commit(now)?;
             }
         }
         Ok(())

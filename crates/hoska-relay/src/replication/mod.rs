@@ -1,5 +1,5 @@
 //! The only writer of a relay's store: validates and commits events, and keeps the store equal to
-//! those of the other primary replicas.
+//! those of the other replicas. [`ReplicaServer`] is its counterpart on the thread of the links.
 //!
 //! Inputs only stage events. [`Replica::commit`] makes them durable with one fsync, and only then
 //! are they acknowledged, pushed or offered.
@@ -14,6 +14,8 @@ mod pull_work;
 mod repair;
 mod replaced_keys;
 mod retention;
+mod scan;
+mod server;
 mod space;
 mod staging;
 
@@ -31,11 +33,13 @@ use self::progress::Progress;
 use self::pull::Pulls;
 use self::repair::Repairs;
 use self::retention::Retention;
+pub(crate) use self::server::ReplicaServer;
 use self::space::Space;
 use crate::context::Context;
 use crate::endpoint::{TICK_INTERVAL, Time};
-use crate::message::{Message, Peer, ReplicaInput, RouterInput};
-use crate::protocol::{PeerFrame, ReplicationFrame};
+use crate::message::{Eligibility, Message, Peer, ReplicaInput, RouterInput};
+use crate::partition_set::PartitionSet;
+use crate::protocol::{PeerFrame, ReplicationFrame, Transfer};
 use crate::storage::{Result, StorageError};
 use crate::store::{Store, StoreWriter};
 use crate::topology::{ActiveFallbackReplicas, Topology};
@@ -53,6 +57,9 @@ pub(crate) struct Replica {
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
     active_fallback_replicas: ActiveFallbackReplicas,
+    eligibility: Eligibility,
+    /// When new control events are next offered.
+    control_offer_time: Option<Time>,
     ingest: Ingest,
     accepted: AcceptedOffers,
     pulls: Pulls,
@@ -80,7 +87,12 @@ impl Replica {
         now: Time,
     ) -> Result<Self> {
         let writer = StoreWriter::open(store)?;
+        // An unread part of the log may have any of the events that a transfer has copied.
+        let is_intact = writer.list_unread_ranges()?.is_empty();
+        let transfer = if is_intact { writer.store().get_transfer()? } else { Transfer::default() };
         let mut replica = Self {
+            eligibility: Eligibility { transfer, ..Eligibility::default() },
+            control_offer_time: None,
             context,
             topology,
             progress: Progress::load(writer.store())?,
@@ -101,9 +113,9 @@ impl Replica {
             next_flush: now + FLUSH_INTERVAL,
             messages: Vec::new(),
         };
-        replica.convert_legacy_archives()?;
+        replica.convert_legacy_archives(now)?;
         replica.advance(now)?;
-        replica.commit()?;
+        replica.commit(now)?;
         Ok(replica)
     }
 
@@ -118,7 +130,14 @@ impl Replica {
             ReplicaInput::RequestCopyReport(peer, request_id) => {
                 self.start_copy_reports(peer.id, request_id)?
             }
-            ReplicaInput::LinkUp(peer) => self.add_peer(peer)?,
+            ReplicaInput::PullControl { peer, topic, serial } => {
+                self.pull_for_quorum_reads(peer, topic, serial)?
+            }
+            ReplicaInput::Eligibility(eligibility) => self.set_eligibility(*eligibility)?,
+            ReplicaInput::LinkUp(peer) => {
+                self.add_peer(peer)?;
+                self.update_progress();
+            }
             ReplicaInput::LinkDown(id) => self.remove_peer(id)?,
             ReplicaInput::ActiveFallbackReplicas(active_fallback_replicas) => {
                 self.set_active_fallback_replicas(active_fallback_replicas)?
@@ -133,6 +152,11 @@ impl Replica {
         self.stage_publishes(now)
     }
 
+    /// Returns the transfer that the store has recorded.
+    pub fn get_transfer(&self) -> Transfer {
+        self.eligibility.transfer
+    }
+
     pub fn has_staged_events(&self) -> bool {
         self.writer.staged_length() > 0
     }
@@ -143,7 +167,7 @@ impl Replica {
     }
 
     /// Syncs the staged events to disk, and then sends everything that waited for that.
-    pub fn commit(&mut self) -> Result<()> {
+    pub fn commit(&mut self, now: Time) -> Result<()> {
         let staged_length = self.writer.staged_length();
         let changes = std::mem::take(&mut self.staged_changes);
         let pushes = std::mem::take(&mut self.staged_pushes);
@@ -164,10 +188,7 @@ impl Replica {
         if !pushes.is_empty() || !digest_changes.is_empty() {
             self.send_to_router(RouterInput::Committed { pushes, digest_changes });
         }
-        for (change, position) in changes {
-            self.progress.mark_nonempty(get_partition(&change.topic));
-            self.queue_change(change, position);
-        }
+        self.queue_changes(changes, now);
         if staged_length > 0 {
             self.context.metrics.commits.inc();
         }
@@ -178,6 +199,7 @@ impl Replica {
     }
 
     pub fn advance(&mut self, now: Time) -> Result<()> {
+        self.offer_control_changes(now)?;
         if now < self.next_tick {
             return Ok(());
         }
@@ -213,11 +235,11 @@ impl Replica {
     }
 
     pub fn get_deadline(&self) -> Time {
-        if self.progress.is_stale() || self.retention.is_sweeping() {
-            self.next_tick
-        } else {
-            self.next_tick.max(self.next_maintenance)
-        }
+        let tick_time = match self.progress.is_stale() || self.retention.is_sweeping() {
+            true => self.next_tick,
+            false => self.next_tick.max(self.next_maintenance),
+        };
+        self.control_offer_time.map_or(tick_time, |time| time.min(tick_time))
     }
 
     fn send_digests(&mut self) -> Result<()> {
@@ -243,13 +265,6 @@ impl Replica {
         }
     }
 
-    fn add_peer(&mut self, peer: Peer) -> Result<()> {
-        self.peers.insert(peer.id, Offers::new(peer));
-        self.continue_scan(peer.id)?;
-        self.update_progress();
-        Ok(())
-    }
-
     fn remove_peer(&mut self, id: RelayId) -> Result<()> {
         self.peers.remove(&id);
         self.accepted.remove_peer(id);
@@ -261,9 +276,31 @@ impl Replica {
     fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.topology = topology;
         self.retention.restart_deletion();
-        self.list_peer_ids().into_iter().try_for_each(|id| self.restart_scan(id))?;
+        self.list_peer_ids().into_iter().try_for_each(|id| self.apply_topology(id))?;
         self.update_progress();
         Ok(())
+    }
+
+    fn set_eligibility(&mut self, eligibility: Eligibility) -> Result<()> {
+        let previous = std::mem::replace(&mut self.eligibility, eligibility).transfer.current;
+        let current = eligibility.transfer.current;
+        if previous == current {
+            return Ok(());
+        }
+        self.writer.set_transfer(&eligibility.transfer);
+        // A peer may rely on the new claim only once it has copied what is stored now.
+        self.await_changes(match previous.settings_id == current.settings_id {
+            true => current.partitions - previous.partitions,
+            false => PartitionSet::ALL,
+        })
+    }
+
+    /// Returns the directory version under which a receipt for `topic` counts toward a write quorum.
+    fn find_quorum_version(&self, topic: &Topic) -> Option<u64> {
+        let Eligibility { counting, transfer } = &self.eligibility;
+        (transfer.current.settings_id == self.topology.settings_id()
+            && counting.contains(get_partition(topic)))
+        .then_some(self.topology.directory().version)
     }
 
     fn list_peer_ids(&self) -> Vec<RelayId> {
@@ -277,8 +314,16 @@ impl Replica {
 
     /// Returns the other primary replicas of `topic` that have a link.
     fn list_linked_primaries(&self, topic: &Topic) -> Vec<Peer> {
-        let primaries = self.topology.get_primaries(get_partition(topic)).iter();
-        primaries.filter_map(|id| self.peers.get(id)).map(Offers::peer).collect()
+        self.list_linked(self.topology.get_primaries(get_partition(topic)))
+    }
+
+    /// Returns the other replicas of `topic` that have a link, the primary ones first.
+    fn list_linked_replicas(&self, topic: &Topic) -> Vec<Peer> {
+        self.list_linked(self.topology.get_placement(get_partition(topic)).replicas())
+    }
+
+    fn list_linked(&self, ids: &[RelayId]) -> Vec<Peer> {
+        ids.iter().filter_map(|id| self.peers.get(id)).map(Offers::peer).collect()
     }
 
     fn send_to_router(&mut self, input: RouterInput) {

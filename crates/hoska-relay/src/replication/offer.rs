@@ -1,36 +1,40 @@
-//! The sending side of anti-entropy: tells each primary replica what this relay stores in its
-//! partitions.
+//! The sending side of anti-entropy: tells each replica what this relay stores in its partitions.
 //!
-//! A new link or directory starts a scan of all topics, since the peer may have lost its disk.
-//! After that only changed buckets are offered, so idle topics cost nothing. Fallback replicas and
-//! former primary replicas offer like any other relay, which is all that handover takes. While no
-//! primary replica of a partition is reachable and has space, its fallback replicas get offers too,
-//! so that each has what any relay of their side stores.
+//! A new link starts a [`Scan`], since the peer may have lost its disk, and so does a new role of the
+//! peer. After that only changed buckets are offered, so idle topics cost nothing. Fallback replicas
+//! and former replicas offer like any other relay, which is all that handover takes. While no primary
+//! replica of a partition is reachable and has space, its fallback replicas get offers too, so that
+//! each has what any relay of their side stores.
 //!
 //! Only the sender knows what it has not offered yet, so it reports to each peer which partitions
-//! that peer has copied. The peer's completeness follows from these reports.
+//! that peer has copied. What the peer may claim follows from these reports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
-use hoska_wire::{RelayId, Topic};
+use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::{Class, RelayId, Topic};
 
 use super::Replica;
-use crate::message::{Peer, RouterInput};
+use super::scan::{Interest, MAX_OFFER_ITEMS, Scan, build_item};
+use crate::endpoint::Time;
+use crate::message::{Message, Peer, RouterInput};
+use crate::partition_set::{PartitionSet, iter_partitions};
 use crate::protocol::{
-    CopyReport, OfferItem, PeerFrame, PeerRequestId, ReplicationFrame, ReplicationStream,
-    ScanProgress,
+    CopyReport, OfferItem, OfferScope, PeerFrame, PeerRequestId, ReplicationFrame,
+    ReplicationStream, Scanned,
 };
 use crate::storage::Result;
-use crate::store::{Bucket, FIRST_TOPIC, TopicCursor};
-use crate::topology::{ActiveFallbackReplicas, PartitionSet, iter_partitions};
+use crate::store::{Bucket, FIRST_TOPIC};
+use crate::topology::{ActiveFallbackReplicas, Topology};
 
-pub(super) const MAX_OFFER_ITEMS: usize = 1024;
+/// Control events are offered after this long, when their publish has reached the other replicas.
+/// An earlier offer would make each of those pull a further copy.
+const CONTROL_OFFER_DELAY: Duration = Duration::from_millis(50);
 /// A peer that falls further behind gets a new scan, which needs no memory.
 const MAX_CHANGES: usize = 65_536;
 /// A peer that has not confirmed an offer after this many maintenance intervals counts as behind.
 const MAX_OFFER_AGE: u32 = 10;
-const SCAN_START: TopicCursor = (0, FIRST_TOPIC);
 
 /// Events that a peer may lack.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +47,10 @@ pub(super) struct Change {
 impl Change {
     fn for_topic(topic: Topic) -> Self {
         Self { topic, bucket: None }
+    }
+
+    fn may_include_control(&self) -> bool {
+        self.bucket.is_none_or(|bucket| bucket.class == Class::Control)
     }
 }
 
@@ -57,11 +65,8 @@ pub(super) fn merge_change(changes: &mut Changes, change: Change, position: u64)
 /// What one peer has not confirmed yet.
 pub(super) struct Offers {
     peer: Peer,
-    /// The first topic that the scan has not offered, or `None` at its end.
-    scan_cursor: Option<TopicCursor>,
-    is_scan_offer_outstanding: bool,
-    /// The peer has processed the scan of every lower partition.
-    scanned_partitions: Partition,
+    interest: Interest,
+    scan: Scan,
     changes: Changes,
     /// The last change offered. The next offer starts after it, so that every topic gets a turn.
     last_change: Change,
@@ -72,8 +77,14 @@ pub(super) struct Offers {
     awaited_changes: BTreeSet<Change>,
     /// The partitions of such changes among `outstanding_changes`.
     awaited_outstanding: PartitionSet,
-    /// The partitions whose changes were dropped in favor of the scan.
-    awaited_scan: PartitionSet,
+    /// The partitions with a change, queued or outstanding, that may include control events.
+    changed_control: PartitionSet,
+    /// The last [`RouterInput::UnconfirmedControl`].
+    reported_control: PartitionSet,
+    /// Whether `changes` has a new control event.
+    has_new_control: bool,
+    /// Whether the next offer does not wait for the maintenance interval.
+    is_offer_due: bool,
     /// See [`CopyReport::stood_in`].
     stood_in: PartitionSet,
     /// The peer's last request for reports.
@@ -82,19 +93,21 @@ pub(super) struct Offers {
 }
 
 impl Offers {
-    pub fn new(peer: Peer) -> Self {
+    fn new(peer: Peer, fallback: PartitionSet) -> Self {
         Self {
             peer,
-            scan_cursor: Some(SCAN_START),
-            is_scan_offer_outstanding: false,
-            scanned_partitions: 0,
+            interest: Interest { fallback, ..Interest::default() },
+            scan: Scan::new(),
             changes: Changes::new(),
             last_change: Change::for_topic(FIRST_TOPIC),
             outstanding_changes: Vec::new(),
             outstanding_age: 0,
             awaited_changes: BTreeSet::new(),
             awaited_outstanding: PartitionSet::default(),
-            awaited_scan: PartitionSet::default(),
+            changed_control: PartitionSet::default(),
+            reported_control: PartitionSet::ALL,
+            has_new_control: false,
+            is_offer_due: false,
             stood_in: PartitionSet::default(),
             request_id: None,
             last_report: None,
@@ -105,8 +118,11 @@ impl Offers {
         self.peer
     }
 
+    /// Returns true if the peer has confirmed the scan of what it stores of `partition`.
     pub fn is_scanned(&self, partition: Partition) -> bool {
-        partition < self.scanned_partitions
+        let Scanned { control, all } = self.scan.scanned();
+        control.contains(partition)
+            && (all.contains(partition) || !self.interest.primary.contains(partition))
     }
 
     /// Returns true if the peer has confirmed everything that is committed of `topic`.
@@ -121,15 +137,54 @@ impl Offers {
         self.changes.keys().chain(self.outstanding_changes.iter().map(|(change, _)| change))
     }
 
-    /// Restarts the scan, and forgets the changes outside `partitions`.
-    fn reset_scan(&mut self, partitions: PartitionSet) {
-        (self.scan_cursor, self.scanned_partitions) = (Some(SCAN_START), 0);
-        if self.changes.len() > MAX_CHANGES {
-            self.awaited_scan = self.awaited_scan | collect_partitions(self.changes.keys());
-            self.changes.clear();
+    fn is_interested(&self, change: &Change) -> bool {
+        let partition = get_partition(&change.topic);
+        match change.may_include_control() {
+            true => self.interest.includes_control(partition),
+            false => self.interest.includes_content(partition),
         }
-        self.changes.retain(|change, _| partitions.contains(get_partition(&change.topic)));
-        self.awaited_changes.retain(|change| self.changes.contains_key(change));
+    }
+
+    /// Applies the peer's roles in `topology`, and scans the partitions that it has gained.
+    fn set_topology(&mut self, topology: &Topology) {
+        let roles = topology.get_roles(&self.peer.id);
+        (self.interest.replica, self.interest.primary) = (roles.replica, roles.primary);
+        self.scan.restart(Scanned { control: roles.replica, all: roles.primary });
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.retain(|change, _| self.is_interested(change));
+        self.awaited_changes.retain(|change| changes.contains_key(change));
+        self.changes = changes;
+    }
+
+    /// Replaces the queued changes with a scan of their partitions.
+    fn drop_changes(&mut self) {
+        let changes = std::mem::take(&mut self.changes);
+        let control = changes.keys().filter(|change| change.may_include_control());
+        self.scan.restart(Scanned {
+            control: PartitionSet::ALL - collect_partitions(control),
+            all: PartitionSet::ALL - collect_partitions(changes.keys()),
+        });
+        self.awaited_changes.clear();
+    }
+
+    fn add_change(&mut self, change: Change, position: u64) {
+        merge_change(&mut self.changes, change, position);
+        if change.may_include_control() {
+            self.changed_control.insert(get_partition(&change.topic));
+            self.has_new_control = true;
+        }
+    }
+
+    fn update_changed_control(&mut self) {
+        let changes = self.iter_unconfirmed().filter(|change| change.may_include_control());
+        self.changed_control = collect_partitions(changes);
+    }
+
+    /// Returns the message for the router if the unconfirmed control events have changed.
+    fn update_control_report(&mut self) -> Option<RouterInput> {
+        let unconfirmed = (PartitionSet::ALL - self.scan.scanned().control) | self.changed_control;
+        (std::mem::replace(&mut self.reported_control, unconfirmed) != unconfirmed)
+            .then_some(RouterInput::UnconfirmedControl(self.peer, unconfirmed))
     }
 
     /// Reports `partitions` as pending until the peer has confirmed their current changes.
@@ -141,24 +196,6 @@ impl Offers {
             self.awaited_outstanding | (collect_partitions(outstanding) & partitions);
     }
 
-    /// Returns the peer's report if it has changed.
-    fn update_report(
-        &mut self,
-        directory_version: u64,
-        has_unread_range: bool,
-    ) -> Option<CopyReport> {
-        let report = CopyReport {
-            request_id: self.request_id?,
-            scan: ScanProgress { directory_version, next_partition: self.scanned_partitions },
-            pending: collect_partitions(&self.awaited_changes)
-                | self.awaited_outstanding
-                | self.awaited_scan,
-            stood_in: self.stood_in,
-            has_unread_range,
-        };
-        (self.last_report.replace(report) != Some(report)).then_some(report)
-    }
-
     /// Removes from `stood_in` the partitions of which the peer has copied all that it can.
     fn update_stood_in(&mut self) {
         if !self.stood_in.is_empty() {
@@ -166,7 +203,8 @@ impl Offers {
             let outstanding = self.outstanding_changes.iter().map(|(change, _)| change);
             let unconfirmed =
                 collect_partitions(new_changes.chain(outstanding).chain(&self.awaited_changes));
-            let unscanned: PartitionSet = (self.scanned_partitions..PARTITION_COUNT).collect();
+            let unscanned =
+                self.interest.primary - (self.scan.scanned().control & self.scan.scanned().all);
             self.stood_in = self.stood_in & (unconfirmed | unscanned);
         }
     }
@@ -177,6 +215,7 @@ impl Offers {
 
     /// Moves the changes of the next offer to `outstanding_changes`.
     fn select_changes(&mut self) {
+        (self.has_new_control, self.is_offer_due) = (false, false);
         for start in [self.last_change, Change::for_topic(FIRST_TOPIC)] {
             let free_count = MAX_OFFER_ITEMS - self.outstanding_changes.len();
             let changes = self.changes.extract_if(start.., |_, _| true);
@@ -191,41 +230,73 @@ impl Offers {
     }
 }
 
-fn collect_partitions<'a>(changes: impl IntoIterator<Item = &'a Change>) -> PartitionSet {
+pub(super) fn collect_partitions<'a>(
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> PartitionSet {
     changes.into_iter().map(|change| get_partition(&change.topic)).collect()
 }
 
 impl Replica {
-    pub(super) fn queue_change(&mut self, change: Change, position: u64) {
-        let partition = get_partition(&change.topic);
-        let active_fallback_replicas =
-            self.active_fallback_replicas.iter().filter(|(_, set)| set.contains(partition));
-        for id in self
-            .topology
-            .get_primaries(partition)
-            .iter()
-            .chain(active_fallback_replicas.map(|(id, _)| id))
-        {
-            if let Some(offers) = self.peers.get_mut(id) {
-                merge_change(&mut offers.changes, change, position);
+    /// Queues the changes of a commit for the peers that store them.
+    pub(super) fn queue_changes(&mut self, changes: Changes, now: Time) {
+        let has_control = changes.keys().any(Change::may_include_control);
+        for (change, position) in changes {
+            let partition = get_partition(&change.topic);
+            self.progress.mark_nonempty(partition);
+            let fallback_replicas = self.active_fallback_replicas.keys();
+            for id in
+                self.topology.get_placement(partition).replicas().iter().chain(fallback_replicas)
+            {
+                if let Some(offers) = self.peers.get_mut(id).filter(|it| it.is_interested(&change))
+                {
+                    offers.add_change(change, position);
+                }
             }
+        }
+        if has_control {
+            self.control_offer_time.get_or_insert(now + CONTROL_OFFER_DELAY);
+            let reports = self.peers.values_mut().filter_map(Offers::update_control_report);
+            self.messages.extend(reports.map(Message::Router));
         }
     }
 
-    /// Offers each fallback replica the topics of the partitions that it has gained. A new scan
-    /// would also cover every topic that it is primary replica to.
+    /// Passes on new control events without waiting for the maintenance interval.
+    pub(super) fn offer_control_changes(&mut self, now: Time) -> Result<()> {
+        if self.control_offer_time.take_if(|time| *time <= now).is_none() {
+            return Ok(());
+        }
+        for id in self.list_peer_ids() {
+            if let Some(offers) = self.peers.get_mut(&id).filter(|it| it.has_new_control) {
+                offers.is_offer_due = true;
+                self.offer_changes_to(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_peer(&mut self, peer: Peer) -> Result<()> {
+        let fallback = self.active_fallback_replicas.get(&peer.id).copied().unwrap_or_default();
+        self.peers.insert(peer.id, Offers::new(peer, fallback));
+        self.apply_topology(peer.id)
+    }
+
+    /// Starts the scan of the partitions in which the relay `id` has a new role.
+    pub(super) fn apply_topology(&mut self, id: RelayId) -> Result<()> {
+        self.peers.entry(id).and_modify(|offers| offers.set_topology(&self.topology));
+        self.send_copy_report(id);
+        self.continue_scan(id)
+    }
+
+    /// Offers each fallback replica the topics of the partitions that it has gained.
     pub(super) fn set_active_fallback_replicas(
         &mut self,
         active_fallback_replicas: ActiveFallbackReplicas,
     ) -> Result<()> {
-        for (id, partitions) in &active_fallback_replicas {
-            let Some(offers) = self.peers.get_mut(id) else { continue };
-            let previous = self.active_fallback_replicas.get(id).copied().unwrap_or_default();
-            let is_gained = |&partition: &Partition| {
-                partitions.contains(partition)
-                    && !previous.contains(partition)
-                    && self.progress.has_events(partition)
-            };
+        for (id, offers) in &mut self.peers {
+            let partitions = active_fallback_replicas.get(id).copied().unwrap_or_default();
+            let previous = std::mem::replace(&mut offers.interest.fallback, partitions);
+            let gained = (partitions - previous) & self.progress.nonempty();
+            let is_gained = |partition: &Partition| gained.contains(*partition);
             for partition in iter_partitions().filter(is_gained) {
                 let limit = (MAX_CHANGES + 1).saturating_sub(offers.changes.len());
                 let (topics, _) =
@@ -244,18 +315,23 @@ impl Replica {
     fn offer_changes_to(&mut self, id: RelayId) -> Result<()> {
         let Some(offers) = self.peers.get_mut(&id) else { return Ok(()) };
         if offers.changes.len() > MAX_CHANGES {
-            return self.restart_scan(id);
+            offers.drop_changes();
+            self.send_copy_report(id);
+            return self.continue_scan(id);
         }
         if offers.changes.is_empty() || !offers.outstanding_changes.is_empty() {
             return Ok(());
         }
         offers.select_changes();
-        let store = self.writer.store();
         let to_item = |&(Change { topic, bucket }, skip): &(Change, u64)| {
-            let fingerprint = store.get_digest(topic, bucket)?.to_fingerprint();
-            let tombstones =
-                if bucket.is_none() { store.find_expiry_fingerprint(&topic)? } else { None };
-            Ok(OfferItem { topic, bucket, skip, fingerprint, retention_watermark: 0, tombstones })
+            let scope = match bucket {
+                Some(bucket) => OfferScope::Bucket(bucket),
+                None if offers.interest.includes_content(get_partition(&topic)) => {
+                    OfferScope::Topic
+                }
+                None => OfferScope::Control,
+            };
+            build_item(self.writer.store(), topic, scope, skip)
         };
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
@@ -263,68 +339,17 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn restart_scan(&mut self, id: RelayId) -> Result<()> {
-        if let Some(offers) = self.peers.get_mut(&id) {
-            let fallback_replica_partitions =
-                self.active_fallback_replicas.get(&id).copied().unwrap_or_default();
-            offers.reset_scan(
-                self.topology.list_primary_partitions(&id) | fallback_replica_partitions,
-            );
-        }
-        self.send_copy_report(id);
-        self.continue_scan(id)
-    }
-
-    pub(super) fn continue_scan(&mut self, id: RelayId) -> Result<()> {
-        let offers = self.peers.get(&id).filter(|offers| !offers.is_scan_offer_outstanding);
-        let Some(&Offers { peer, scan_cursor: Some(start), .. }) = offers else { return Ok(()) };
-        let (items, next @ (next_partition, _)) = self.list_scan_items(&id, start)?;
-        self.peers.entry(id).and_modify(|offers| {
-            offers.scan_cursor = (next_partition < PARTITION_COUNT).then_some(next);
-            offers.is_scan_offer_outstanding = true;
-        });
-        let directory_version = self.topology.directory().version;
-        let stream = ReplicationStream::Scan(ScanProgress { directory_version, next_partition });
-        self.send_offer(peer, stream, items);
-        Ok(())
-    }
-
-    /// Lists one offer's topics for the relay `id` from `cursor` on, and returns where to continue.
-    fn list_scan_items(
-        &self,
-        id: &RelayId,
-        mut cursor: TopicCursor,
-    ) -> Result<(Vec<OfferItem>, TopicCursor)> {
-        let fallback_replica_partitions =
-            self.active_fallback_replicas.get(id).copied().unwrap_or_default();
-        let mut items = Vec::new();
-        while let (partition @ ..PARTITION_COUNT, _) = cursor
-            && items.len() < MAX_OFFER_ITEMS
+    fn continue_scan(&mut self, id: RelayId) -> Result<()> {
+        let Some(Offers { peer, interest, scan, .. }) = self.peers.get_mut(&id) else {
+            return Ok(());
+        };
+        if let Some(items) =
+            scan.build_offer(self.writer.store(), interest, self.progress.nonempty())?
         {
-            let is_replica = self.topology.is_primary(id, partition)
-                || fallback_replica_partitions.contains(partition);
-            if !is_replica || !self.progress.has_events(partition) {
-                cursor = (partition + 1, FIRST_TOPIC);
-                continue;
-            }
-            let (topics, next) =
-                self.writer.store().list_topics(cursor, MAX_OFFER_ITEMS - items.len())?;
-            for (topic, digest) in topics {
-                let fingerprint = digest.to_fingerprint();
-                let retention_watermark = self.writer.store().get_retention_watermark(&topic)?;
-                let tombstones = self.writer.store().find_expiry_fingerprint(&topic)?;
-                items.push(OfferItem {
-                    topic,
-                    bucket: None,
-                    skip: 0,
-                    fingerprint,
-                    retention_watermark,
-                    tombstones,
-                });
-            }
-            cursor = next;
+            let peer = *peer;
+            self.send_offer(peer, ReplicationStream::Scan, items);
         }
-        Ok((items, cursor))
+        Ok(())
     }
 
     fn send_offer(&mut self, peer: Peer, stream: ReplicationStream, items: Vec<OfferItem>) {
@@ -348,29 +373,24 @@ impl Replica {
         let interrupted =
             interrupted_topics.into_iter().chain(unread_topics).map(Change::for_topic);
         offers.awaited_changes.extend(interrupted.filter(|key| offers.changes.contains_key(key)));
-        let mut is_offer_due = false;
         match stream {
             ReplicationStream::Recent => {
-                is_offer_due = offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
+                offers.is_offer_due |= offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
                 offers.outstanding_changes.clear();
                 offers.awaited_outstanding = PartitionSet::default();
             }
-            ReplicationStream::Scan(progress) => {
-                offers.is_scan_offer_outstanding = false;
-                // After a reset, this confirms an offer of the previous scan.
-                if offers.scan_cursor != Some(SCAN_START) {
-                    let end = progress.next_partition.min(PARTITION_COUNT);
-                    let scanned = (offers.scanned_partitions..end).collect();
-                    offers.scanned_partitions = end;
-                    offers.awaited_scan = offers.awaited_scan - scanned;
-                    // The peer has refused the publishes whose dependencies it was still copying.
-                    offers.await_changes(scanned);
-                }
+            ReplicationStream::Scan => {
+                let scanned = offers.scan.finish_offer();
+                // The peer has refused the publishes whose dependencies it was still copying.
+                offers.await_changes(scanned);
                 self.progress.mark_stale();
             }
         }
         offers.update_stood_in();
-        if (is_offer_due || !offers.awaited_changes.is_empty() || !offers.stood_in.is_empty())
+        offers.update_changed_control();
+        if (offers.is_offer_due
+            || !offers.awaited_changes.is_empty()
+            || !offers.stood_in.is_empty())
             && !has_failures
         {
             self.offer_changes_to(peer.id)?;
@@ -424,12 +444,13 @@ impl Replica {
         }
     }
 
-    /// Withdraws from every report the partitions with changes that its peer has not confirmed.
-    pub(super) fn await_all_changes(&mut self) {
+    /// Withdraws from every report those of `partitions` with changes that its peer has not confirmed.
+    pub(super) fn await_changes(&mut self, partitions: PartitionSet) -> Result<()> {
         for id in self.list_peer_ids() {
-            self.peers.entry(id).and_modify(|offers| offers.await_changes(PartitionSet::ALL));
+            self.peers.entry(id).and_modify(|offers| offers.await_changes(partitions));
             self.send_copy_report(id);
         }
+        self.offer_changes()
     }
 
     /// Tells the peers whose copying lags that they are behind. Runs once per maintenance interval.
@@ -446,13 +467,23 @@ impl Replica {
         }
     }
 
+    /// Sends the report for the relay `id`, and its unconfirmed control events, if they have changed.
     fn send_copy_report(&mut self, id: RelayId) {
-        if let Some(offers) = self.peers.get_mut(&id)
-            && let Some(report) = offers
-                .update_report(self.topology.directory().version, self.progress.has_unread_range)
-        {
-            let peer = offers.peer;
-            self.send_to_router(RouterInput::SendCopyReport(peer, report));
+        let Some(offers) = self.peers.get_mut(&id) else { return };
+        self.messages.extend(offers.update_control_report().map(Message::Router));
+        let Some(request_id) = offers.request_id else { return };
+        let report = CopyReport {
+            request_id,
+            directory_version: self.topology.directory().version,
+            scanned: *offers.scan.scanned(),
+            pending: collect_partitions(&offers.awaited_changes) | offers.awaited_outstanding,
+            stood_in: offers.stood_in,
+            has_unread_range: self.progress.has_unread_range,
+            transfer: self.eligibility.transfer,
+        };
+        if offers.last_report.replace(report) != Some(report) {
+            let input = RouterInput::SendCopyReport(offers.peer, report.into());
+            self.send_to_router(input);
         }
     }
 }

@@ -1,13 +1,13 @@
-//! Derives from anti-entropy which partitions this relay holds events of that another primary
-//! replica may lack.
+//! Derives from anti-entropy which partitions this relay holds events of that a replica may lack.
 
-use hoska_wire::RelayId;
 use hoska_wire::placement::{Partition, get_partition};
+use hoska_wire::{Class, RelayId};
 
 use super::Replica;
+use super::offer::{Change, Offers, collect_partitions};
+use crate::partition_set::{PartitionSet, iter_partitions};
 use crate::storage::Result;
 use crate::store::Store;
-use crate::topology::{PartitionSet, iter_partitions};
 
 pub(super) struct Progress {
     nonempty: PartitionSet,
@@ -27,8 +27,9 @@ impl Progress {
         Ok(Self { nonempty, has_unread_range: false, is_stale: true })
     }
 
-    pub fn has_events(&self, partition: Partition) -> bool {
-        self.nonempty.contains(partition)
+    /// Returns the partitions with events.
+    pub fn nonempty(&self) -> PartitionSet {
+        self.nonempty
     }
 
     pub fn is_stale(&self) -> bool {
@@ -55,26 +56,25 @@ impl Replica {
 
     fn count_under_replicated_partitions(&self) -> usize {
         let id = self.context.id;
-        // A primary replica's recent changes were published to the other primary replicas too, so
-        // they do not count.
-        let mut unconfirmed = PartitionSet::default();
-        for offers in self.peers.values() {
-            for change in offers.iter_unconfirmed() {
-                let partition = get_partition(&change.topic);
-                let is_recent = change.bucket.is_some() && self.topology.is_primary(&id, partition);
-                if !is_recent {
-                    unconfirmed.insert(partition);
-                }
-            }
-        }
+        // A replica's recent changes were published to the other replicas too, so they do not count.
+        let roles = self.topology.get_roles(&id);
+        let is_recent = |change: &&Change| {
+            change.bucket.is_some_and(|bucket| {
+                let role =
+                    if bucket.class == Class::Control { &roles.replica } else { &roles.primary };
+                role.contains(get_partition(&change.topic))
+            })
+        };
+        let changes = self.peers.values().flat_map(Offers::iter_unconfirmed);
+        let unconfirmed = collect_partitions(changes.filter(|change| !is_recent(change)));
         let is_under_replicated = |&partition: &Partition| {
-            let has_confirmed = |primary: &RelayId| {
-                *primary == id
-                    || self.peers.get(primary).is_some_and(|offers| offers.is_scanned(partition))
+            let has_confirmed = |replica: &RelayId| {
+                *replica == id
+                    || self.peers.get(replica).is_some_and(|offers| offers.is_scanned(partition))
             };
-            self.progress.has_events(partition)
+            self.progress.nonempty.contains(partition)
                 && (unconfirmed.contains(partition)
-                    || !self.topology.get_primaries(partition).iter().all(has_confirmed))
+                    || !self.topology.get_placement(partition).replicas().iter().all(has_confirmed))
         };
         iter_partitions()
             .filter(|partition| self.progress.has_unread_range || is_under_replicated(partition))

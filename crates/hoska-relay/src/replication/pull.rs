@@ -13,7 +13,7 @@ use hoska_wire::{Envelope, Epoch, EventId, RelayId, Topic};
 use super::Replica;
 use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
-use crate::message::Peer;
+use crate::message::{Peer, RouterInput};
 use crate::protocol::{PeerFrame, PullResponse, ReplicationStream, parse_publish};
 use crate::storage::Result;
 use crate::store::Bucket;
@@ -53,6 +53,8 @@ pub(super) enum Purpose {
     Repair,
     /// What a fallback replica needs before it can save anything.
     ControlHistory,
+    /// What the quorum reads of a topic wait for, up to this serial number.
+    QuorumRead(u64),
 }
 
 /// How a pull has gone, from best to worst.
@@ -125,7 +127,7 @@ impl Pull {
     /// Returns the valid, requested events of a page.
     fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
         let searched_count = searched_count.max(1).min(self.work.ids.len());
-        if matches!(self.purpose, Purpose::Offer(ReplicationStream::Scan(_))) {
+        if matches!(self.purpose, Purpose::Offer(ReplicationStream::Scan)) {
             let is_page_full = searched_count < self.work.ids.len();
             self.work.max_id_count = is_page_full.then_some(2 * searched_count);
         }
@@ -154,35 +156,56 @@ impl Replica {
         purpose: Purpose,
     ) -> Result<()> {
         peers.into_iter().try_for_each(|peer| {
-            self.try_start_pull(peer, topic, purpose, PullWork::for_events(ids))
+            self.try_start_pull(peer, topic, purpose, PullWork::for_events(ids)).map(drop)
         })
     }
 
-    /// Copies all control events from a primary replica. By ID, a chain of keys takes a round trip
+    /// Copies all control events from a replica. By ID, a chain of keys takes a round trip
     /// for each.
     pub(super) fn pull_control_history(&mut self, topic: Topic) -> Result<()> {
-        let Some(&peer) = self.list_linked_primaries(&topic).first() else { return Ok(()) };
+        let Some(&peer) = self.list_linked_replicas(&topic).first() else { return Ok(()) };
         let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
-        self.try_start_pull(peer, topic, Purpose::ControlHistory, work)
+        self.try_start_pull(peer, topic, Purpose::ControlHistory, work).map(drop)
     }
 
-    /// Starts a pull unless `peer` has too many, or one that does the same work.
+    /// Copies the control events that `peer` stores now, and tells the router when that has ended.
+    pub(super) fn pull_for_quorum_reads(
+        &mut self,
+        peer: Peer,
+        topic: Topic,
+        serial: u64,
+    ) -> Result<()> {
+        let work = PullWork::for_buckets(Bucket::LAST_CONTROL);
+        // The end of a link has interrupted its pulls already, so nothing would end this one.
+        let is_linked = self.peers.get(&peer.id).is_some_and(|offers| offers.peer() == peer);
+        if !is_linked || !self.try_start_pull(peer, topic, Purpose::QuorumRead(serial), work)? {
+            self.send_to_router(RouterInput::ControlPulled {
+                peer,
+                topic,
+                serial,
+                is_complete: false,
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts a pull unless `peer` has too many, or one that does the same work. Returns whether it has.
     fn try_start_pull(
         &mut self,
         peer: Peer,
         topic: Topic,
         purpose: Purpose,
         work: PullWork,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let count = self.pulls.counts.entry(peer.id).or_default();
         if *count == MAX_PULL_COUNT
             || (purpose != Purpose::Dependencies
                 && !self.pulls.exclusive.insert((peer.id, topic, purpose)))
         {
-            return Ok(());
+            return Ok(false);
         }
         *count += 1;
-        self.start_pull(peer, topic, purpose, work)
+        self.start_pull(peer, topic, purpose, work).map(|()| true)
     }
 
     pub(super) fn start_pull(
@@ -197,7 +220,7 @@ impl Replica {
             // A fallback replica starts empty, so the dependencies that it lacks are history to
             // subscribers.
             Purpose::Dependencies | Purpose::Repair if !is_primary => 0,
-            Purpose::Offer(ReplicationStream::Scan(_)) | Purpose::ControlHistory => 0,
+            Purpose::Offer(ReplicationStream::Scan) | Purpose::ControlHistory => 0,
             _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
@@ -227,7 +250,7 @@ impl Replica {
             return self.finish_pull(&pull, outcome);
         };
         pull.has_request = true;
-        let is_scan = matches!(pull.purpose, Purpose::Offer(ReplicationStream::Scan(_)));
+        let is_scan = matches!(pull.purpose, Purpose::Offer(ReplicationStream::Scan));
         self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, is_scan });
         self.pulls.active.insert(request_id, pull);
         Ok(())
@@ -329,6 +352,10 @@ impl Replica {
         }
         self.pulls.counts.entry(pull.peer.id).and_modify(|count| *count -= 1);
         self.pulls.exclusive.remove(&(pull.peer.id, pull.topic, pull.purpose));
+        if let &Pull { peer, topic, purpose: Purpose::QuorumRead(serial), .. } = pull {
+            let is_complete = outcome == Outcome::Complete;
+            self.send_to_router(RouterInput::ControlPulled { peer, topic, serial, is_complete });
+        }
         Ok(())
     }
 

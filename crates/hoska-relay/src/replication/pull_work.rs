@@ -9,7 +9,7 @@ use hoska_wire::expiry::{ExpiredEpoch, TombstoneRange};
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Epoch, EventId, Fingerprint, Topic};
 
-use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, PullRequest};
+use crate::protocol::{MAX_REQUESTED_IDS, OfferItem, OfferScope, PullRequest};
 use crate::storage::Result;
 use crate::store::{AgedId, Bucket, IdPage, Listing, Store, StoreTime, StoreWriter};
 
@@ -61,12 +61,17 @@ impl PullWork {
     }
 
     pub fn for_offer(item: &OfferItem) -> Self {
-        let Some(bucket) = item.bucket else {
-            let first_expired_epoch = item.tombstones.map(|_| 0);
-            return Self { first_expired_epoch, ..Self::for_buckets(Bucket::LAST) };
-        };
-        let listing = Listing { first: bucket, skip: item.skip, last: bucket };
-        Self { listing: Some(listing), ..Self::default() }
+        match item.scope {
+            OfferScope::Topic => {
+                let first_expired_epoch = item.tombstones.map(|_| 0);
+                Self { first_expired_epoch, ..Self::for_buckets(Bucket::LAST) }
+            }
+            OfferScope::Control => Self::for_buckets(Bucket::LAST_CONTROL),
+            OfferScope::Bucket(bucket) => {
+                let listing = Listing { first: bucket, skip: item.skip, last: bucket };
+                Self { listing: Some(listing), ..Self::default() }
+            }
+        }
     }
 
     /// Returns the next request, or `None` if no work is left.

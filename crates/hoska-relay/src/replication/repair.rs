@@ -11,6 +11,7 @@ use super::offer::Offers;
 use super::pull::Purpose;
 use crate::endpoint::Time;
 use crate::message::{Message, ReadJob};
+use crate::partition_set::PartitionSet;
 use crate::storage::Result;
 use crate::store::ScrubCursor;
 
@@ -109,14 +110,14 @@ impl Replica {
             let peers = if self.writer.store().damaged.contains_topic(topic) {
                 self.peers.values().map(Offers::peer).collect()
             } else {
-                self.list_linked_primaries(&topic)
+                self.list_linked_replicas(&topic)
             };
             self.pull_events(peers, topic, &Vec::from_iter(ids), Purpose::Repair)?;
         }
         if std::mem::replace(&mut self.progress.has_unread_range, has_unread_range)
             != has_unread_range
         {
-            self.await_all_changes();
+            self.await_changes(PartitionSet::ALL)?;
         }
         Ok(())
     }

@@ -12,7 +12,9 @@ use hoska_wire::{Class, Envelope, Epoch, RelayId, Topic};
 use super::Replica;
 use super::offer::{Change, merge_change};
 use super::pull_work::ExpiryFilter;
+use crate::context::DirectoryAgreement;
 use crate::endpoint::Time;
+use crate::partition_set::PartitionSet;
 use crate::storage::Result;
 use crate::store::{Bucket, Compaction, EventCursor, FIRST_TOPIC, StoreTime, TopicCursor};
 
@@ -35,10 +37,12 @@ pub(super) struct Retention {
     initial_store_time: StoreTime,
     phase: Phase,
     next_sweep: Time,
+    /// The partitions whose sweep has not started, because their replicas have not confirmed the period.
+    due: PartitionSet,
     /// The copies that the last sweep has kept because primary replicas had not confirmed them.
     unconfirmed_topics: Vec<Topic>,
     lacks_space: bool,
-    /// Since when a due sweep has waited for all relays to confirm the period.
+    /// Since when a partition with events has waited for that.
     paused_at: Option<Time>,
 }
 
@@ -57,12 +61,24 @@ enum Phase {
 }
 
 struct Sweep {
+    partitions: PartitionSet,
     /// The first topic that has not been listed.
     next_topic: TopicCursor,
     topics: Vec<Topic>,
     /// The newest unvisited event of each expired bucket of one topic, by ascending epoch. Replies
     /// are deleted before their parents, so a whole thread expires in one sweep.
     cursors: Vec<EventCursor>,
+}
+
+impl Sweep {
+    /// Skips the partitions outside `kept` from now on, and returns them.
+    fn retain_partitions(&mut self, kept: PartitionSet) -> PartitionSet {
+        let skipped = self.partitions - kept;
+        self.partitions = self.partitions & kept;
+        self.topics.retain(|topic| kept.contains(get_partition(topic)));
+        self.cursors.retain(|cursor| kept.contains(get_partition(&cursor.topic)));
+        skipped
+    }
 }
 
 impl Retention {
@@ -72,6 +88,7 @@ impl Retention {
             initial_store_time,
             phase: Phase::Idle,
             next_sweep: now,
+            due: PartitionSet::default(),
             unconfirmed_topics: Vec::new(),
             lacks_space: false,
             paused_at: None,
@@ -112,36 +129,41 @@ impl Replica {
         })
     }
 
-    /// Returns true if all relays have the replica's directory. Any other may have a longer period.
-    fn is_retention_period_confirmed(&self, now: Time) -> bool {
-        let evidence = *self.context.unanimous_directory.lock();
-        self.context.is_directory_confirmed()
-            && evidence.is_some_and(|(version, expires_at)| {
-                version == self.topology.directory().version && now < expires_at
-            })
+    /// Lists the partitions whose replicas all have this relay's directory. Any other directory may
+    /// have a longer period.
+    fn list_confirmed_partitions(&self, now: Time) -> PartitionSet {
+        let DirectoryAgreement { version, partitions, expires_at } =
+            *self.context.directory_agreement.lock();
+        let is_valid = self.context.is_directory_confirmed()
+            && version == self.topology.directory().version
+            && now < expires_at;
+        if is_valid { partitions } else { PartitionSet::default() }
     }
 
     /// Stages one step of the sweep, if one is running or due.
     pub(super) fn advance_sweep(&mut self, now: Time) -> Result<()> {
-        let phase = std::mem::replace(&mut self.retention.phase, Phase::Idle);
+        let mut phase = std::mem::replace(&mut self.retention.phase, Phase::Idle);
         let Some(period) = self.topology.directory().retention_seconds else { return Ok(()) };
-        if matches!(phase, Phase::Idle) && now < self.retention.next_sweep {
+        let (confirmed, retention) = (self.list_confirmed_partitions(now), &mut self.retention);
+        match &mut phase {
+            Phase::Idle if now >= retention.next_sweep => retention.due = PartitionSet::ALL,
+            Phase::Deleting(sweep) => {
+                retention.due = retention.due | sweep.retain_partitions(confirmed)
+            }
+            _ => {}
+        }
+        let is_paused = !((retention.due - confirmed) & self.progress.nonempty()).is_empty();
+        retention.paused_at = is_paused.then(|| retention.paused_at.unwrap_or(now));
+        let delay = retention.paused_at.map_or(0, |time| (now - time).as_secs());
+        self.context.metrics.retention_delay_seconds.set(delay as i64);
+        let partitions = retention.due & confirmed;
+        if matches!(phase, Phase::Idle) && partitions.is_empty() {
             return Ok(());
         }
-        if matches!(phase, Phase::Idle | Phase::Deleting(_))
-            && !self.is_retention_period_confirmed(now)
-        {
-            self.retention.phase = phase;
-            let delay = now - *self.retention.paused_at.get_or_insert(now);
-            self.context.metrics.retention_delay_seconds.set(delay.as_secs() as i64);
-            return Ok(());
-        }
-        self.retention.paused_at = None;
-        self.context.metrics.retention_delay_seconds.set(0);
         // Freeing space begins with writes to the index. The sweep starts again once they fit.
         if !self.writer.has_index_space()? {
             if !std::mem::replace(&mut self.retention.lacks_space, true) {
-                tracing::error!("retention waits for 16 MiB of free space");
+                tracing::error!("retention waits for free space");
             }
             self.retention.next_sweep = now;
             return Ok(());
@@ -150,13 +172,20 @@ impl Replica {
         let cutoff = self.writer.time().saturating_sub(period);
         self.retention.phase = match phase {
             Phase::Idle => {
-                self.retention.next_sweep =
-                    now + MAX_SWEEP_INTERVAL.min(Duration::from_secs(period.into()) / 16);
-                self.retention.unconfirmed_topics.clear();
+                if now >= self.retention.next_sweep {
+                    self.retention.next_sweep =
+                        now + MAX_SWEEP_INTERVAL.min(Duration::from_secs(period.into()) / 16);
+                    self.retention.unconfirmed_topics.clear();
+                }
+                self.retention.due = self.retention.due - partitions;
                 // The store's time must survive a restart even if no event arrives.
                 self.writer.stage_checkpoint();
-                self.writer.expire_unread_ranges(cutoff)?;
+                // An unread part of the log may have events of each of this relay's partitions.
+                if (self.topology.get_roles(&self.context.id).replica - confirmed).is_empty() {
+                    self.writer.expire_unread_ranges(cutoff)?;
+                }
                 Phase::Deleting(Sweep {
+                    partitions,
                     next_topic: (0, FIRST_TOPIC),
                     topics: Vec::new(),
                     cursors: Vec::new(),
@@ -181,9 +210,10 @@ impl Replica {
             topics.partition(|topic| self.is_handed_over(*topic));
         self.retention.unconfirmed_topics = unconfirmed;
         if !topics.is_empty() {
+            let partitions = topics.iter().map(get_partition).collect();
             let next_topic = (PARTITION_COUNT, FIRST_TOPIC);
             self.retention.phase =
-                Phase::Deleting(Sweep { next_topic, topics, cursors: Vec::new() });
+                Phase::Deleting(Sweep { partitions, next_topic, topics, cursors: Vec::new() });
         }
     }
 
@@ -220,9 +250,9 @@ impl Replica {
                 sweep.cursors.extend(position.map(|position| EventCursor { position, ..cursor }));
             } else if let Some(topic) = sweep.topics.pop() {
                 sweep.cursors = self.expire_buckets(topic, cutoff)?;
-            } else if let (..PARTITION_COUNT, _) = sweep.next_topic {
-                let (topics, next) =
-                    self.writer.store().list_topics(sweep.next_topic, STEP_LENGTH)?;
+            } else if let Some(partition) = sweep.partitions.find_from(sweep.next_topic.0) {
+                let first = sweep.next_topic.max((partition, FIRST_TOPIC));
+                let (topics, next) = self.writer.store().list_topics(first, STEP_LENGTH)?;
                 sweep.topics.extend(topics.into_iter().map(|(topic, _)| topic));
                 sweep.next_topic = next;
             } else {
@@ -234,8 +264,7 @@ impl Replica {
 
     /// Marks the buckets of `topic` that have expired, and returns the newest event of each.
     fn expire_buckets(&mut self, topic: Topic, cutoff: StoreTime) -> Result<Vec<EventCursor>> {
-        // A fallback replica or former primary replica never gets the later keys, and has only a
-        // part of each epoch.
+        // Any other relay has only a part of each epoch, and may never get the later keys.
         let is_primary = self.topology.is_primary(&self.context.id, get_partition(&topic));
         let end_epoch =
             if is_primary { self.find_newest_old_key(topic, cutoff)? } else { Epoch::MAX };

@@ -69,7 +69,8 @@ impl Threads {
                 event_loop.run(timer).map_err(ServeError::Runtime)
             })?;
         }
-        let router = Router::new(context.clone(), topology.clone(), Time::ZERO);
+        let router =
+            Router::new(context.clone(), topology.clone(), replica.get_transfer(), Time::ZERO);
         let event_loop = EventLoop::new(router, router_poll, create_dispatcher());
         spawn_thread(&mut threads.router, "relay-router", watchdog, |timer| {
             event_loop.run(timer).map_err(ServeError::Runtime)
@@ -149,12 +150,12 @@ fn run_replica(
         for input in inputs {
             replica.handle_input(input, now)?;
             if replica.is_commit_due() {
-                replica.commit()?;
+                replica.commit(now)?;
                 dispatcher.dispatch(&mut replica.messages);
             }
         }
         replica.advance(now)?;
-        replica.commit()?;
+        replica.commit(now)?;
     }
 }
 

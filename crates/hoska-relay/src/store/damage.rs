@@ -39,6 +39,10 @@ impl DamagedEvents {
         self.0.lock().range(to_key_range(topic)).next().is_some()
     }
 
+    pub fn contains_control(&self, topic: Topic) -> bool {
+        self.0.lock().range(to_key_range(topic)).any(|(_, bucket)| bucket.class == Class::Control)
+    }
+
     pub fn list_events(&self) -> Vec<(Topic, EventId)> {
         self.0.lock().keys().copied().collect()
     }

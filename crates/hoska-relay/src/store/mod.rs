@@ -34,6 +34,7 @@ pub(crate) use writer::StoreWriter;
 use self::damage::DamagedEvents;
 use self::row::Row;
 use self::schema::{CHECKPOINT_KEY, Checkpoint, IdEntry, RetentionWatermark};
+use crate::protocol::Transfer;
 use crate::storage::{Result, Storage};
 
 const MALFORMED_ROW: &str = "a row is malformed";
@@ -58,6 +59,24 @@ impl Store {
             Some(bucket) => schema::encode_digest_key(&topic, bucket),
             None => schema::encode_topic_key(to_topic_cursor(topic)),
         })
+    }
+
+    /// Returns the digest of a topic's control events.
+    pub fn get_control_digest(&self, topic: Topic) -> Result<Digest> {
+        let buckets =
+            self.list_buckets(&topic, [Bucket::FIRST, Bucket::LAST_CONTROL], usize::MAX)?;
+        Ok(buckets.into_iter().map(|(_, digest)| digest).sum())
+    }
+
+    /// Returns true if `topic` has messages or chunks.
+    pub fn has_content(&self, topic: Topic) -> Result<bool> {
+        let first = Bucket { class: Class::Urgent, epoch: 0 };
+        Ok(!self.list_buckets(&topic, [first, Bucket::LAST], 1)?.is_empty())
+    }
+
+    /// Returns the last [`Transfer`] that was recorded. A rebuilt index has none.
+    pub fn get_transfer(&self) -> Result<Transfer> {
+        self.get_row(schema::TRANSFER_KEY)
     }
 
     /// Returns the digest of the events that subscribers receive, as devices see it in comparisons.

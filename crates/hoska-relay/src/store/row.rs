@@ -9,6 +9,7 @@ use super::ScrubCursor;
 use super::schema::{
     Checkpoint, EventRow, IdEntry, RetentionWatermark, TombstoneSummary, UnreadRange,
 };
+use crate::protocol::Transfer;
 
 /// Above every count, position and offset that a store can reach.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -70,3 +71,5 @@ impl Row for TombstoneSummary {}
 impl Row for RetentionWatermark {}
 
 impl Row for ScrubCursor {}
+
+impl Row for Transfer {}

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `c` | [`Checkpoint`] |
 //! | `s` | the [`super::ScrubCursor`] of an unfinished pass |
+//! | `q` | [`crate::protocol::Transfer`] |
 //! | `t`, partition, topic | the digest of the topic |
 //! | `d`, topic, class, epoch | the digest of the epoch |
 //! | `e`, topic, class, epoch, position | [`EventRow`] |
@@ -25,6 +26,7 @@ use super::record::Location;
 use super::row::Row;
 
 pub(super) const CHECKPOINT_KEY: &[u8] = b"c";
+pub(super) const TRANSFER_KEY: &[u8] = b"q";
 pub(super) const SCRUB_KEY: &[u8] = b"s";
 
 /// The events of one class and epoch within a topic: the smallest set that has a digest.

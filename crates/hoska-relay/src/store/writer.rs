@@ -11,6 +11,7 @@ use super::record::{self, Location, Records};
 use super::row::Row;
 use super::schema::{self, Bucket, CHECKPOINT_KEY, Checkpoint, EventRow, IdEntry, StoreTime};
 use super::{EventCursor, Store};
+use crate::protocol::Transfer;
 use crate::storage::Result;
 
 /// The bytes of the log that recovery indexes at once.
@@ -169,6 +170,10 @@ impl StoreWriter {
         }
         self.write_rows(self.checkpoint.log_length + records.len() as u64)?;
         Ok(digest_changes)
+    }
+
+    pub fn set_transfer(&mut self, transfer: &Transfer) {
+        self.put_row(schema::TRANSFER_KEY.to_vec(), transfer);
     }
 
     /// Makes the next commit write the checkpoint, even if nothing else has changed.

@@ -180,7 +180,7 @@ fn full_relays_refuse_keep_serving_and_recover() {
     assert_eq!(cluster.read_stored_ids(primaries[1], group.topic).len(), 2);
     assert_eq!(
         cluster.save_events(0, &group.control_events).len(),
-        3,
+        4,
         "stored events need no space"
     );
     primaries.iter().for_each(|primary| cluster.nodes[*primary].storage.set_capacity(None));

@@ -84,9 +84,9 @@ fn heal_is_reported_only_for_the_topic_that_has_changed() {
 
 #[test]
 fn closing_the_links_of_unreachable_primaries_causes_no_further_checkpoint() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);
-    let [primary, _, _, fallback_replica] = cluster.rank_relays(group.topic)[..] else {
+    let [primary, .., fallback_replica] = cluster.rank_relays(group.topic)[..] else {
         unreachable!()
     };
     let device = cluster.connect_follower(primary, group.topic);

@@ -269,7 +269,9 @@ fn full_fallback_replicas_copy_nothing_to_the_next_ones_while_no_primary_is_reac
     cluster.save_events(ranking[3], &[&group.control_events[..], &message].concat());
     fill_disks(&mut cluster, &ranking[3..5]);
     cluster.run_seconds(3);
-    assert_eq!(cluster.get_status(ranking[5]).event_count, 0);
+    for &index in &ranking[5..] {
+        assert!(!cluster.read_stored_ids(index, group.topic).contains(&message[0].id()));
+    }
     let device = cluster.connect_device(ranking[6]);
     cluster.devices[device].follow_topic(group.topic);
     cluster.wait_for_event(device, &message[0]);

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
-use hoska_wire::coverage::Completeness;
+use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
@@ -24,11 +24,14 @@ use crate::support::{WRAP_HINT, list_ids};
 pub struct Outcome {
     pub published_ids: Vec<EventId>,
     pub receipts: BTreeSet<RelayId>,
+    /// The directory version of each receipt that counts toward a write quorum.
+    pub quorum_receipts: BTreeMap<RelayId, u64>,
     pub refusal: Option<Refusal>,
     pub answer: Option<Answer>,
     /// The other fields of the answer's frame.
     pub replica: Option<RelayId>,
     pub is_complete: bool,
+    pub coverage: Coverage,
     pub retention_watermark: Epoch,
 }
 
@@ -227,6 +230,9 @@ impl Device {
                 let outcome = &mut self.outcomes[request_id as usize];
                 assert_eq!(receipt.verify(&outcome.published_ids), Ok(()));
                 outcome.receipts.insert(receipt.relay);
+                outcome
+                    .quorum_receipts
+                    .extend(receipt.directory_version.map(|version| (receipt.relay, version)));
             }
             RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer } => {
                 let replica = replica.xor(self.outcomes[request_id as usize].replica).unwrap();
@@ -239,6 +245,7 @@ impl Device {
                     answer: Some(answer),
                     replica: Some(replica),
                     is_complete: coverage.completeness == Completeness::Complete,
+                    coverage,
                     retention_watermark,
                     ..Outcome::default()
                 };

@@ -16,9 +16,11 @@ mod invitations;
 mod joins;
 mod overload;
 mod partitions;
+mod quorums;
 mod random_faults;
 mod replication;
 mod retention;
 mod saving;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;

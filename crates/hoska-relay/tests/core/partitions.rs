@@ -9,10 +9,10 @@ use crate::support::list_ids;
 
 #[test]
 fn side_with_two_fallback_replicas_saves_and_delivers_and_hands_over_after_healing() {
-    let mut cluster = Cluster::start(5);
+    let mut cluster = Cluster::start(8);
     let group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
-    let (primaries, fallback_replicas) = ranking.split_at(3);
+    let (primaries, fallback_replicas) = (&ranking[..3], &ranking[6..]);
     let [near, far] = [fallback_replicas[1], primaries[0]]
         .map(|edge| cluster.connect_follower(edge, group.topic));
     cluster.isolate_relays(fallback_replicas);
@@ -35,7 +35,7 @@ fn side_with_two_fallback_replicas_saves_and_delivers_and_hands_over_after_heali
     cluster.wait_for_event(near, &majority[99]);
     cluster.run_seconds(3);
     assert!(primaries.iter().all(|primary| cluster.get_status(*primary).event_count == 202));
-    assert!((0..5).all(|index| cluster.get_status(index).under_replicated_partition_count == 0));
+    assert!((0..8).all(|index| cluster.get_status(index).under_replicated_partition_count == 0));
 }
 
 #[test]
@@ -112,9 +112,9 @@ fn publisher_that_alone_cannot_reach_the_primaries_still_reaches_every_subscribe
 
 #[test]
 fn edge_without_a_primary_names_its_fallback_replica_once() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start(7);
     let topic = cluster.create_group(1).topic;
-    let edge = cluster.rank_relays(topic)[3];
+    let edge = cluster.rank_relays(topic)[6];
     let device = cluster.connect_subscriber(edge, topic);
     cluster.isolate_relays(&[edge]);
     for seconds in [4, 20] {

@@ -487,22 +487,23 @@ fn late_message_that_a_sweep_moves_is_offered_to_the_primary_that_lacks_it() {
 
 #[test]
 fn fallback_replica_deletes_its_copies_although_it_never_sees_the_next_key() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start(7);
     enable_retention(&mut cluster);
     let mut group = cluster.create_group(1);
     let ranking = cluster.rank_relays(group.topic);
-    ranking[..2].iter().for_each(|&primary| cluster.kill_relay(primary));
+    let failed = [&ranking[..2], &ranking[3..6]].concat();
+    failed.iter().for_each(|&replica| cluster.kill_relay(replica));
     cluster.save_events(
-        ranking[3],
+        ranking[6],
         &[group.control_events.clone(), group.create_messages(10)].concat(),
     );
-    assert_eq!(cluster.get_status(ranking[3]).event_count, 12);
-    ranking[..2].iter().for_each(|&primary| cluster.restart_relay(primary));
+    assert_eq!(cluster.get_status(ranking[6]).event_count, 12);
+    failed.iter().for_each(|&replica| cluster.restart_relay(replica));
     cluster.run_seconds(3);
     save_epoch(&mut cluster, &mut group);
     advance_days(&mut cluster, 36);
     check_stored(&mut cluster, &ranking[..3], &group, &[]);
-    assert_eq!(cluster.get_status(ranking[3]).event_count, 2);
+    assert_eq!(cluster.get_status(ranking[6]).event_count, 2);
 }
 
 #[test]
@@ -641,4 +642,19 @@ fn random_faults_delete_nothing_early_and_keep_nothing_forever() {
         advance_days(&mut cluster, 80);
         check_stored(&mut cluster, &[0, 1, 2], &group, &[]);
     }
+}
+
+#[test]
+fn messages_expire_while_relays_outside_their_replica_set_are_down() {
+    let mut cluster = Cluster::start(8);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let events = save_epoch(&mut cluster, &mut group);
+    let ranking = cluster.rank_relays(group.topic);
+    ranking[5..].iter().for_each(|&relay| cluster.kill_relay(relay));
+    advance_days(&mut cluster, 36);
+    assert_eq!(cluster.get_status(ranking[0]).event_count, 3 + events.len() as u64);
+    cluster.restart_relay(ranking[5]);
+    cluster.run_seconds(4);
+    check_stored(&mut cluster, &ranking[..3], &group, &[]);
 }

@@ -12,15 +12,19 @@ use crate::support::{Group, WRAP_HINT, assemble, list_ids};
 
 #[test]
 fn publish_through_any_edge_gets_a_receipt_from_each_primary() {
-    let mut cluster = Cluster::start(5);
+    let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);
     let primaries: BTreeSet<usize> =
         cluster.rank_relays(group.topic)[..3].iter().copied().collect();
-    for edge in 0..5 {
+    for edge in 0..7 {
         assert_eq!(cluster.save_events(edge, &[group.create_message()]), primaries);
     }
-    let fallback_replica = cluster.rank_relays(group.topic)[3];
-    assert_eq!(cluster.get_status(fallback_replica).event_count, 0);
+    cluster.run_seconds(3);
+    let counts = cluster
+        .rank_relays(group.topic)
+        .into_iter()
+        .map(|index| cluster.get_status(index).event_count);
+    assert_eq!(Vec::from_iter(counts), [9, 9, 9, 2, 2, 2, 0]);
 }
 
 #[test]

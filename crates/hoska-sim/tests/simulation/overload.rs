@@ -125,6 +125,9 @@ fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     const FLOODER_COUNT: usize = 14;
     let mut run = start_groups(FLOODER_COUNT + 2);
     share_edge(&mut run, FLOODER_COUNT + 2);
+    // Drafts that wait for the first round would share publishes.
+    (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
+    run.wait(500);
     // A receipt of relay 1 frees a sender's window, while the edge keeps the publish until a second.
     [0, 2].into_iter().for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
     while (0..FLOODER_COUNT).all(|device| run.count_overload_refusals(device) == 0) {

@@ -241,18 +241,25 @@ fn only_primary_delivers_a_reply_although_no_member_can_restore_the_key_of_its_p
 
 #[test]
 fn fallback_replicas_save_a_joiners_reply_if_a_connected_member_has_its_thread() {
-    check_joiners_reply_without_primaries(&[]);
+    check_joiners_reply_without_primaries(&[], 3);
+    check_joiners_reply_without_primaries(&[], 6);
+}
+
+#[test]
+fn control_replicas_save_a_joiners_reply_although_no_other_member_is_connected() {
+    check_joiners_reply_without_primaries(&[0, 1], 3);
 }
 
 /// Expected failure: the known issue K78.
 #[test]
 #[should_panic(expected = "the reply is not saved")]
 fn fallback_replicas_save_a_joiners_reply_although_no_other_member_is_connected() {
-    check_joiners_reply_without_primaries(&[0, 1]);
+    check_joiners_reply_without_primaries(&[0, 1], 6);
 }
 
-fn check_joiners_reply_without_primaries(offline_devices: &[usize]) {
-    let setup = hoska_sim::scenario::Setup { relay_count: 5, ..Default::default() };
+/// Pauses the first `paused_count` relays by rank, which leaves two.
+fn check_joiners_reply_without_primaries(offline_devices: &[usize], paused_count: usize) {
+    let setup = hoska_sim::scenario::Setup { relay_count: paused_count + 2, ..Default::default() };
     let mut run = Run::start_with(&setup, 3, 2);
     let first = run.send(0);
     let second = run.reply(0, first);
@@ -264,8 +271,8 @@ fn check_joiners_reply_without_primaries(offline_devices: &[usize]) {
         run.set_offline(offline_devices, true);
         run.wait(1000);
     }
-    for primary in run.rank_relays(0).into_iter().take(3) {
-        run.apply(Step::Pause(Relay(primary)));
+    for replica in run.rank_relays(0).into_iter().take(paused_count) {
+        run.apply(Step::Pause(Relay(replica)));
     }
     run.wait(10_000);
     let reply = run.reply(2, third);

@@ -108,7 +108,11 @@ fn draft_is_sealed_while_live_events_exceed_the_downlink() {
 #[test]
 #[should_panic(expected = "the urgent message is late")]
 fn urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link() {
-    let mut run = Run::start(3, 3);
+    (0..4).for_each(check_urgent_message_on_a_slow_link);
+}
+
+fn check_urgent_message_on_a_slow_link(seed: u64) {
+    let mut run = Run::start_with(&hoska_sim::scenario::Setup { seed, ..Default::default() }, 3, 3);
     run.wait(20_000);
     let rate = NonZeroU32::new(6250).unwrap();
     let profile = LinkProfile {

@@ -59,6 +59,7 @@ pub struct Cluster {
     pub link_capacity: Option<usize>,
     /// The bytes that relays have sent to each other.
     pub link_bytes: usize,
+    zone_count: usize,
     operator_key: SigningKey,
 }
 
@@ -75,7 +76,21 @@ impl Cluster {
     }
 
     pub fn start_with_limits(relay_count: usize, limits: Limits) -> Self {
-        let mut cluster = Self {
+        Self::start_with_zones(relay_count, 1, limits)
+    }
+
+    /// Relay `i` is in zone `i % zone_count`.
+    pub fn start_with_zones(relay_count: usize, zone_count: usize, limits: Limits) -> Self {
+        let mut cluster = Self::new(zone_count);
+        cluster.add_relays(relay_count, Limits { min_free_bytes: 0, ..limits });
+        cluster.run_seconds(6);
+        assert!((0..relay_count).all(|index| cluster.get_status(index).is_ready));
+        cluster
+    }
+
+    /// Returns a cluster without relays.
+    pub fn new(zone_count: usize) -> Self {
+        Self {
             now: Time::ZERO,
             nodes: Vec::new(),
             devices: Vec::new(),
@@ -85,41 +100,44 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             link_capacity: None,
             link_bytes: 0,
+            zone_count,
             operator_key: derive_key(OPERATOR_SEED),
-        };
-        cluster.add_relays(relay_count, Limits { min_free_bytes: 0, ..limits });
-        cluster.run_seconds(6);
-        assert!((0..relay_count).all(|index| cluster.get_status(index).is_ready));
-        cluster
+        }
     }
 
     /// Starts relays with a directory that lists them, which the others do not have yet.
     pub fn add_relays(&mut self, count: usize, limits: Limits) {
         let indexes = self.nodes.len()..self.nodes.len() + count;
-        self.directory.relays.extend(indexes.clone().map(|index| RelayEntry {
-            id: derive_key(index as u8).public_key(),
+        let stores = indexes.map(|index| (derive_key(index as u8), MemoryStorage::default()));
+        self.add_relays_with_stores(stores.collect(), limits);
+    }
+
+    pub fn add_relays_with_stores(
+        &mut self,
+        stores: Vec<(SigningKey, MemoryStorage)>,
+        limits: Limits,
+    ) {
+        let keys = (self.nodes.len()..).zip(&stores);
+        self.directory.relays.extend(keys.map(|(index, (key, _))| RelayEntry {
+            id: key.public_key(),
             address: String::new(),
-            zone: String::new(),
+            zone: (index % self.zone_count).to_string(),
             is_draining: false,
         }));
         let signed = self.sign_directory();
         let topology = Arc::new(Topology::new(self.operator_key.public_key(), signed).unwrap());
-        for index in indexes {
-            let options = RelayOptions {
-                key: derive_key(index as u8),
-                topology: topology.clone(),
-                limits: limits.clone(),
-            };
+        for (key, storage) in stores {
+            let options = RelayOptions { key, topology: topology.clone(), limits: limits.clone() };
             self.nodes.push(Node {
                 options,
-                storage: Arc::default(),
+                storage: Arc::new(storage),
                 relay: None,
                 is_paused: false,
                 is_backlog_paused: false,
                 ends: BTreeMap::new(),
                 writable: BTreeSet::new(),
             });
-            self.restart_relay(index);
+            self.restart_relay(self.nodes.len() - 1);
         }
     }
 

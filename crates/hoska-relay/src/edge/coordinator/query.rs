@@ -6,12 +6,13 @@ use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::frame::{Refusal, RelayFrame, Replica};
 use hoska_wire::query::Query;
 
-use super::Router;
+use super::Coordinator;
 use super::routes::RouteReplica;
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId, ReplicaAnswer};
 use crate::refusal::UNAVAILABLE;
+use crate::workers::Io;
 
 /// After this long, another replica is asked as well. A silent link is bypassed sooner.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -27,8 +28,8 @@ pub(super) struct PendingQuery {
     last_refusal: Option<Refusal>,
 }
 
-impl Router {
-    pub(super) fn start_query(&mut self, request: DeviceQuery, now: Time) {
+impl Coordinator {
+    pub fn start_query(&mut self, io: &mut Io, request: DeviceQuery, now: Time) {
         let request_id = self.allocate_request_id();
         let query = PendingQuery {
             request,
@@ -38,11 +39,12 @@ impl Router {
             pending_replicas: Vec::new(),
             last_refusal: None,
         };
-        self.advance_query(request_id, query, now);
+        self.advance_query(io, request_id, query, now);
     }
 
-    pub(super) fn handle_answer(
+    pub fn handle_answer(
         &mut self,
+        io: &mut Io,
         peer: Peer,
         request_id: PeerRequestId,
         result: Result<ReplicaAnswer, Refusal>,
@@ -54,9 +56,10 @@ impl Router {
             Ok(mut answer) => {
                 self.trackers.record_answer(query.request.topic, peer);
                 self.root_cache.record_response(&query.request, peer, Some(&answer.answer), now);
-                answer.is_complete &=
-                    !self.get_route(&query.request.topic).depends_on_one_primary();
-                return self.respond_to_query(&query.request, Ok((peer, answer)));
+                if self.get_route(&query.request.topic).depends_on_one_primary() {
+                    answer.coverage.completeness = Completeness::Partial;
+                }
+                return self.respond_to_query(io, &query.request, Ok((peer, answer)));
             }
             Err(refusal) => {
                 self.root_cache.record_response(&query.request, peer, None, now);
@@ -64,42 +67,54 @@ impl Router {
                 query.last_refusal = Some(refusal);
             }
         }
-        self.advance_query(request_id, query, now);
+        self.advance_query(io, request_id, query, now);
     }
 
-    pub(super) fn advance_queries(&mut self, now: Time) {
+    pub(super) fn advance_queries(&mut self, io: &mut Io, now: Time) {
         self.root_cache.remove_idle(now);
         for (request_id, query) in std::mem::take(&mut self.queries) {
-            self.advance_query(request_id, query, now);
+            self.advance_query(io, request_id, query, now);
         }
     }
 
-    fn advance_query(&mut self, request_id: PeerRequestId, mut query: PendingQuery, now: Time) {
-        query.pending_replicas.retain(|peer| self.is_responsive(*peer));
+    fn advance_query(
+        &mut self,
+        io: &mut Io,
+        request_id: PeerRequestId,
+        mut query: PendingQuery,
+        now: Time,
+    ) {
+        query.pending_replicas.retain(|peer| io.peers.is_responsive(*peer));
         let is_expired = now >= query.started_at + QUERY_TIMEOUT;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
-        let is_slow = query.pending_replicas.iter().all(|peer| self.is_suspect(*peer, now))
+        let is_slow = query.pending_replicas.iter().all(|peer| io.peers.is_suspect(*peer, now))
             || now >= query.forwarded_at + RETRY_TIMEOUT;
         let needs_replica = query.pending_replicas.is_empty() || (is_slow && !is_page);
         if !is_expired
             && needs_replica
-            && let Some(peer) = self.choose_replica(&query, now)
+            && let Some(peer) = self.choose_replica(io, &query, now)
         {
             if let Some(answer) = self.root_cache.find_answer(&query.request, now) {
                 // The next page comes from the replica, and tells whether that is complete.
-                let answer = ReplicaAnswer { is_complete: true, retention_watermark: 0, answer };
-                return self.respond_to_query(&query.request, Ok((peer, answer)));
+                let coverage =
+                    Coverage { completeness: Completeness::Complete, ..Coverage::default() };
+                let answer = ReplicaAnswer { coverage, retention_watermark: 0, answer };
+                return self.respond_to_query(io, &query.request, Ok((peer, answer)));
             }
             if self.root_cache.is_loading(&query.request, peer, query.started_at) {
                 // The next tick looks again.
                 self.queries.insert(request_id, query);
                 return;
             }
-            self.forward_query(request_id, &mut query, peer, now);
+            self.forward_query(io, request_id, &mut query, peer, now);
         }
-        if is_expired || (query.pending_replicas.is_empty() && !self.is_starting) {
-            self.respond_to_query(&query.request, Err(query.last_refusal.unwrap_or(UNAVAILABLE)));
+        if is_expired || (query.pending_replicas.is_empty() && !io.peers.is_starting()) {
+            self.respond_to_query(
+                io,
+                &query.request,
+                Err(query.last_refusal.unwrap_or(UNAVAILABLE)),
+            );
         } else {
             self.queries.insert(request_id, query);
         }
@@ -107,6 +122,7 @@ impl Router {
 
     fn forward_query(
         &mut self,
+        io: &mut Io,
         request_id: PeerRequestId,
         query: &mut PendingQuery,
         replica: Peer,
@@ -114,41 +130,41 @@ impl Router {
     ) {
         let DeviceQuery { topic, wrap_hint, requester, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
-            self.complete_comparison(&query.request, replica);
+            self.complete_comparison(io, &query.request, replica);
         }
         self.root_cache.record_query(&query.request, replica, now);
         query.tried_replicas.push(replica);
         query.pending_replicas.push(replica);
         query.forwarded_at = now;
         let query = query.request.query.clone();
-        self.send_frame(
+        io.peers.send_frame(
             replica,
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester },
         );
     }
 
-    fn choose_replica(&self, query: &PendingQuery, now: Time) -> Option<Peer> {
+    fn choose_replica(&self, io: &Io, query: &PendingQuery, now: Time) -> Option<Peer> {
         let DeviceQuery { client, topic, replica, .. } = query.request;
         let excluded = match replica {
             Replica::Any => None,
             Replica::Except(id) => Some(id),
             Replica::Exactly(id) => {
-                let (peer, _) = self.find_peer(&id)?;
-                return (query.tried_replicas.is_empty() && self.is_responsive(peer))
+                let (peer, _) = io.peers.find_peer(&id)?;
+                return (query.tried_replicas.is_empty() && io.peers.is_responsive(peer))
                     .then_some(peer);
             }
         };
         let replicas = self.get_route(&topic).replicas();
         let is_candidate = |(_, replica): &(usize, &RouteReplica)| {
             Some(replica.peer.id) != excluded
-                && self.is_responsive(replica.peer)
+                && io.peers.is_responsive(replica.peer)
                 && !query.tried_replicas.contains(&replica.peer)
         };
         // Reading locally saves a hop. Otherwise connections are spread over the primary replicas.
         let to_preference = |(index, replica): &(usize, &RouteReplica)| {
             let rotation = (index + client.connection.index as usize) % replicas.len();
             let is_remote = replica.peer.link.is_some();
-            let is_suspect = self.is_suspect(replica.peer, now);
+            let is_suspect = io.peers.is_suspect(replica.peer, now);
             (is_suspect, replica.role, !replica.lacks_link, is_remote, rotation)
         };
         let best = replicas.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
@@ -157,16 +173,14 @@ impl Router {
 
     fn respond_to_query(
         &mut self,
+        io: &mut Io,
         request: &DeviceQuery,
         result: Result<(Peer, ReplicaAnswer), Refusal>,
     ) {
         let request_id = request.request_id;
         let frame = match result {
-            Ok((peer, ReplicaAnswer { is_complete, retention_watermark, answer })) => {
+            Ok((peer, ReplicaAnswer { coverage, retention_watermark, answer })) => {
                 let replica = Some(peer.id).filter(|id| request.replica != Replica::Exactly(*id));
-                let completeness =
-                    if is_complete { Completeness::Complete } else { Completeness::Partial };
-                let coverage = Coverage { completeness, ..Coverage::default() };
                 RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer }
             }
             Err(refusal) => RelayFrame::Refused { request_id, refusal },
@@ -178,6 +192,6 @@ impl Router {
             frame,
             released_cost,
         };
-        self.send_to_shard(request.client.shard, input);
+        io.workers.send_to_shard(request.client.shard, input);
     }
 }

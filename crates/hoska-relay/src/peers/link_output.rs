@@ -10,7 +10,7 @@ use crate::protocol::{PeerFrame, PeerRequestId};
 
 /// A link with more or older unsent answers takes no more. They would arrive after their queries
 /// have timed out, and waste the bandwidth that the retries need.
-pub(super) const MAX_BACKLOG_LENGTH: usize = 2 << 20;
+pub(crate) const MAX_BACKLOG_LENGTH: usize = 2 << 20;
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// An answer that is still unsent is replaced by a refusal, before the edge's query times out.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -119,6 +119,8 @@ impl LinkOutput {
                         | PeerFrame::Heartbeat
                         | PeerFrame::CopyReport(_)
                         | PeerFrame::CopyReportReceived
+                        | PeerFrame::RequestWatermark(_)
+                        | PeerFrame::Watermark(_)
                 );
                 return self.responses.extend_from_slice(encoding);
             }

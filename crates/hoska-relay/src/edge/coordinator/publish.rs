@@ -7,13 +7,15 @@ use hoska_wire::frame::{Receipt, Refusal, RelayFrame};
 use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Class, EventId};
 
-use super::Router;
-use super::admission::{Admission, EDGE_CAPACITY};
-use super::routes::Role;
+use super::Coordinator;
+use super::routes::{Role, iter_fallback_replicas};
+use crate::admission::{Admission, EDGE_CAPACITY};
 use crate::endpoint::Time;
 use crate::message::{DevicePublish, Peer, ShardInput};
+use crate::peers::Peers;
 use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
+use crate::workers::Io;
 
 /// After this long, fallback replicas are asked in place of the replicas that have not answered.
 const FALLBACK_REPLICA_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -58,6 +60,37 @@ impl Attempt {
 }
 
 impl PendingPublish {
+    /// Sends the events to `replicas`, and records an attempt for each that has none.
+    fn send(
+        &mut self,
+        peers: &mut Peers,
+        request_id: PeerRequestId,
+        mut replicas: Vec<Peer>,
+        now: Time,
+    ) {
+        // A copy would expire in the queue of a full link, and its retries would follow it.
+        replicas.retain(|&peer| {
+            let is_full = peers.is_link_full(peer, now);
+            if !self.has_tried(peer) {
+                let (result, stored_ids) = (is_full.then_some(Err(OVERLOADED)), BTreeSet::new());
+                self.attempts.push(Attempt { peer, started_at: now, result, stored_ids });
+            }
+            !is_full
+        });
+        if !replicas.is_empty() {
+            let DevicePublish { topic, class, is_repair, .. } = self.request;
+            let frame = PeerFrame::Publish {
+                request_id,
+                topic,
+                class,
+                envelopes: self.request.envelopes.clone(),
+                has_fallback_replica: self.has_fallback_replica,
+                is_repair,
+            };
+            peers.send_to_all(replicas, frame);
+        }
+    }
+
     fn count_receipts(&self) -> usize {
         self.attempts.iter().filter(|attempt| attempt.has_receipt()).count()
     }
@@ -89,15 +122,15 @@ impl PendingPublish {
     }
 }
 
-impl Router {
-    pub(super) fn start_publish(&mut self, request: DevicePublish, now: Time) {
-        let is_shed = (request.class >= Class::Message && self.probes.is_fan_out_behind(now))
-            || self.is_route_behind(&request, now);
+impl Coordinator {
+    pub fn start_publish(&mut self, io: &mut Io, request: DevicePublish, now: Time) {
+        let is_shed = (request.class >= Class::Message && io.workers.is_fan_out_behind(now))
+            || self.is_route_behind(io, &request, now);
         if is_shed
             || !self.publishes.admission.try_admit(request.topic, request.class, request.cost)
         {
             let frame = RelayFrame::Refused { request_id: request.request_id, refusal: OVERLOADED };
-            return self.respond_to_publish(&request, frame, request.cost);
+            return self.respond_to_publish(io, &request, frame, request.cost);
         }
         let request_id = self.allocate_request_id();
         let attempts = Vec::with_capacity(PRIMARY_COUNT);
@@ -108,21 +141,25 @@ impl Router {
             has_fallback_replica: false,
             has_outcome: false,
         };
-        self.advance_publish(request_id, publish, now);
+        self.advance_publish(io, request_id, publish, now);
     }
 
     /// Returns true if saving `request` needs a link that is behind. The publish would time out
     /// there and be repeated, until the link carries nothing but expired copies.
-    fn is_route_behind(&self, request: &DevicePublish, now: Time) -> bool {
+    fn is_route_behind(&self, io: &Io, request: &DevicePublish, now: Time) -> bool {
         let replicas = self.get_route(&request.topic).replicas();
-        let is_behind =
-            if request.class >= Class::Message { Self::is_link_behind } else { Self::is_link_full };
-        let behind_count = replicas.iter().filter(|it| is_behind(self, it.peer, now)).count();
+        let is_behind = if request.class >= Class::Message {
+            Peers::is_link_behind
+        } else {
+            Peers::is_link_full
+        };
+        let behind_count = replicas.iter().filter(|it| is_behind(&io.peers, it.peer, now)).count();
         behind_count > replicas.len().saturating_sub(SAVED_RECEIPT_COUNT)
     }
 
-    pub(super) fn handle_publish_result(
+    pub fn handle_publish_result(
         &mut self,
+        io: &mut Io,
         peer: Peer,
         request_id: PeerRequestId,
         mut result: Result<Receipt, Refusal>,
@@ -139,32 +176,43 @@ impl Router {
             }
             attempt.result = Some(result.clone().map(drop));
             if let Ok(receipt) = result {
-                self.forward_receipt(&mut publish, receipt, now);
+                self.forward_receipt(io, request_id, &mut publish, receipt, now);
             }
         }
-        self.advance_publish(request_id, publish, now);
+        self.advance_publish(io, request_id, publish, now);
     }
 
-    fn forward_receipt(&mut self, publish: &mut PendingPublish, receipt: Receipt, now: Time) {
+    fn forward_receipt(
+        &mut self,
+        io: &mut Io,
+        request_id: PeerRequestId,
+        publish: &mut PendingPublish,
+        receipt: Receipt,
+        now: Time,
+    ) {
         let mut released_cost = 0;
         if !publish.has_outcome && publish.count_receipts() >= SAVED_RECEIPT_COUNT {
             let latency = now - publish.started_at;
             self.context.metrics.acknowledgment_seconds.observe(latency.as_secs_f64());
+            if publish.request.class == Class::Control {
+                send_to_replica_set(&mut io.peers, request_id, publish, now);
+            }
             released_cost = self.record_outcome(publish);
         }
         let frame = RelayFrame::Receipt { request_id: publish.request.request_id, receipt };
-        self.respond_to_publish(&publish.request, frame, released_cost);
+        self.respond_to_publish(io, &publish.request, frame, released_cost);
     }
 
-    pub(super) fn advance_publishes(&mut self, now: Time) {
+    pub(super) fn advance_publishes(&mut self, io: &mut Io, now: Time) {
         for (request_id, publish) in std::mem::take(&mut self.publishes.pending) {
-            self.advance_publish(request_id, publish, now);
+            self.advance_publish(io, request_id, publish, now);
         }
     }
 
     /// Asks further replicas or refuses, and keeps `publish` for as long as receipts may follow.
     fn advance_publish(
         &mut self,
+        io: &mut Io,
         request_id: PeerRequestId,
         mut publish: PendingPublish,
         now: Time,
@@ -173,9 +221,9 @@ impl Router {
         if !publish.has_outcome {
             let stored_ids = publish.list_stored_ids();
             if !is_expired && stored_ids.is_empty() {
-                self.forward_publish(request_id, &mut publish, now);
+                self.forward_publish(io, request_id, &mut publish, now);
             }
-            if is_expired || !stored_ids.is_empty() || self.cannot_be_saved(&publish, now) {
+            if is_expired || !stored_ids.is_empty() || self.cannot_be_saved(io, &publish, now) {
                 let refusal = if stored_ids.is_empty() {
                     publish.select_refusal().cloned().unwrap_or(UNAVAILABLE)
                 } else {
@@ -183,7 +231,7 @@ impl Router {
                 };
                 let released_cost = self.record_outcome(&mut publish);
                 let frame = RelayFrame::Refused { request_id: publish.request.request_id, refusal };
-                self.respond_to_publish(&publish.request, frame, released_cost);
+                self.respond_to_publish(io, &publish.request, frame, released_cost);
             }
         }
         let may_follow = |attempt: &Attempt| {
@@ -196,12 +244,12 @@ impl Router {
 
     fn forward_publish(
         &mut self,
+        io: &mut Io,
         request_id: PeerRequestId,
         publish: &mut PendingPublish,
         now: Time,
     ) {
-        let DevicePublish { topic, class, is_repair, .. } = publish.request;
-        let partition = get_partition(&topic);
+        let partition = get_partition(&publish.request.topic);
         let replicas = self.routes[usize::from(partition)].replicas();
         // A full replica lacks what fallback replicas have saved for it, so members keep repairing
         // it. Those events must not be copied to each next fallback replica.
@@ -216,23 +264,25 @@ impl Router {
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
             Some(result) => !matches!(result, Err(Refusal::Full { .. })),
             None => {
-                self.is_responsive(attempt.peer)
+                io.peers.is_responsive(attempt.peer)
                     && now < attempt.started_at + FALLBACK_REPLICA_TIMEOUT
             }
         };
-        let responsive_count = peers.iter().filter(|peer| self.is_responsive(**peer)).count()
+        let responsive_count = peers.iter().filter(|peer| io.peers.is_responsive(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();
         let awaits_replica = is_deferred
-            && (peers.iter().any(|peer| self.is_responsive(*peer))
+            && (peers.iter().any(|peer| io.peers.is_responsive(*peer))
                 || publish.attempts.iter().filter(is_responsive).any(|it| it.result.is_none()));
         if responsive_count < SAVED_RECEIPT_COUNT && !awaits_replica {
             let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
-            let fallback_replicas = self.iter_fallback_replicas(partition).filter(is_new);
+            let fallback_replicas = iter_fallback_replicas(&io.peers, partition)
+                .filter_map(|(peer, state)| (!state.is_full).then_some(peer))
+                .filter(is_new);
             let fallback_replicas: Vec<Peer> =
                 fallback_replicas.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
             peers.extend(fallback_replicas);
         }
-        let primaries = self.topology.get_primaries(partition);
+        let primaries = io.peers.topology().get_primaries(partition);
         let has_fallback_replica =
             publish.has_fallback_replica || peers.iter().any(|it| !primaries.contains(&it.id));
         if std::mem::replace(&mut publish.has_fallback_replica, has_fallback_replica)
@@ -241,46 +291,18 @@ impl Router {
             // A primary replica that has signed already must now report to the others too.
             peers.extend(publish.attempts.iter().filter(|it| it.has_receipt()).map(|it| it.peer));
         }
-        if !peers.is_empty() {
-            // A copy would expire in the queue of a full link, and its retries would follow it.
-            peers.retain(|&peer| {
-                let is_full = self.is_link_full(peer, now);
-                let result = is_full.then_some(Err(OVERLOADED));
-                if publish.has_tried(peer) {
-                    return !is_full;
-                }
-                publish.attempts.push(Attempt {
-                    peer,
-                    started_at: now,
-                    result,
-                    stored_ids: BTreeSet::new(),
-                });
-                !is_full
-            });
-            let envelopes = publish.request.envelopes.clone();
-            self.send_to_all(
-                peers,
-                PeerFrame::Publish {
-                    request_id,
-                    topic,
-                    class,
-                    envelopes,
-                    has_fallback_replica,
-                    is_repair,
-                },
-            );
-        }
+        publish.send(&mut io.peers, request_id, peers, now);
     }
 
     /// Returns true if the replicas that may still answer cannot make the publish saved.
-    fn cannot_be_saved(&self, publish: &PendingPublish, now: Time) -> bool {
+    fn cannot_be_saved(&self, io: &Io, publish: &PendingPublish, now: Time) -> bool {
         let is_waiting =
-            |attempt: &&Attempt| attempt.result.is_none() && self.is_responsive(attempt.peer);
+            |attempt: &&Attempt| attempt.result.is_none() && io.peers.is_responsive(attempt.peer);
         let waiting_count = publish.attempts.iter().filter(is_waiting).count();
         let (receipt_count, refusal_count) =
             (publish.count_receipts(), publish.iter_refusals().count());
         if refusal_count == 0 {
-            return waiting_count == 0 && !self.is_starting;
+            return waiting_count == 0 && !io.peers.is_starting();
         }
         let may_wait = now < publish.started_at + FALLBACK_REPLICA_TIMEOUT;
         if may_wait && matches!(publish.select_refusal(), Some(Refusal::Full { .. })) {
@@ -305,12 +327,33 @@ impl Router {
 
     fn respond_to_publish(
         &mut self,
+        io: &mut Io,
         request: &DevicePublish,
         frame: RelayFrame,
         released_cost: usize,
     ) {
         let connection = request.client.connection;
         let input = ShardInput::PublishResponse { connection, frame, released_cost };
-        self.send_to_shard(request.client.shard, input);
+        io.workers.send_to_shard(request.client.shard, input);
     }
+}
+
+/// Sends saved control events to the rest of their replica set, whose receipts make them binding.
+///
+/// Any two receipts make an event saved, and [`hoska_wire::coverage::Completeness`] relies on those
+/// being of primary replicas or announced fallbacks. So the other replicas are asked only afterwards.
+fn send_to_replica_set(
+    peers: &mut Peers,
+    request_id: PeerRequestId,
+    publish: &mut PendingPublish,
+    now: Time,
+) {
+    let placement = peers.topology().get_placement(get_partition(&publish.request.topic));
+    let replicas = placement.replicas().iter().filter_map(|id| peers.find_peer(id));
+    let replicas = replicas.filter(|(peer, state)| {
+        state.is_available && peers.is_responsive(*peer) && !publish.has_tried(*peer)
+    });
+    let replicas = replicas.map(|(peer, _)| peer).collect();
+    publish.has_fallback_replica = false;
+    publish.send(peers, request_id, replicas, now);
 }

@@ -5,11 +5,12 @@ use hoska_wire::RelayId;
 use hoska_wire::fragment::Fragment;
 use hoska_wire::frame::RelayFrame;
 
-use super::Router;
+use super::Coordinator;
 use crate::endpoint::Time;
 use crate::fragments::UploadKey;
 use crate::message::{Client, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId};
+use crate::workers::Io;
 
 /// Further uploads resume from what this relay has.
 const MAX_PENDING_COPIES: usize = 1024;
@@ -23,54 +24,68 @@ pub(super) struct PendingCopy {
     deadline: Time,
 }
 
-impl Router {
-    pub(super) fn start_upload_copy(
+impl Coordinator {
+    pub fn start_upload_copy(
         &mut self,
+        io: &mut Io,
         client: Client,
         key: UploadKey,
         source: RelayId,
         now: Time,
     ) {
-        let source = self.find_peer(&source).map(|(peer, _)| peer).filter(|peer| {
-            !self.is_suspect(*peer, now) && self.upload_copies.len() < MAX_PENDING_COPIES
+        let source = io.peers.find_peer(&source).map(|(peer, _)| peer).filter(|peer| {
+            !io.peers.is_suspect(*peer, now) && self.upload_copies.len() < MAX_PENDING_COPIES
         });
-        let Some(source) = source else { return self.resume_upload(client, key, Bytes::new()) };
+        let Some(source) = source else { return self.resume_upload(io, client, key, Bytes::new()) };
         let (request_id, deadline) = (self.allocate_request_id(), now + COPY_TIMEOUT);
         self.upload_copies.insert(request_id, PendingCopy { client, key, source, deadline });
-        self.send_frame(source, PeerFrame::RequestUpload { request_id, key });
+        io.peers.send_frame(source, PeerFrame::RequestUpload { request_id, key });
     }
 
-    pub(super) fn serve_upload(
-        &mut self,
+    pub fn serve_upload(
+        &self,
+        io: &mut Io,
         peer: Peer,
         request_id: PeerRequestId,
         key: UploadKey,
         now: Time,
     ) {
-        let is_full = self.is_link_full(peer, now);
+        let is_full = io.peers.is_link_full(peer, now);
         let prefix = if is_full { Bytes::new() } else { self.context.fragments.get_upload(key) };
-        self.send_frame(peer, PeerFrame::Upload { request_id, prefix });
+        io.peers.send_frame(peer, PeerFrame::Upload { request_id, prefix });
     }
 
-    pub(super) fn finish_upload_copy(&mut self, peer: Peer, id: PeerRequestId, prefix: Bytes) {
+    pub fn finish_upload_copy(
+        &mut self,
+        io: &mut Io,
+        peer: Peer,
+        id: PeerRequestId,
+        prefix: Bytes,
+    ) {
         let copy = self.upload_copies.extract_if(id..=id, |_, copy| copy.source == peer).next();
         if let Some((_, PendingCopy { client, key, .. })) = copy {
-            self.resume_upload(client, key, prefix);
+            self.resume_upload(io, client, key, prefix);
         }
     }
 
-    pub(super) fn expire_upload_copies(&mut self, now: Time) {
+    pub(super) fn expire_upload_copies(&mut self, io: &mut Io, now: Time) {
         let expired = self.upload_copies.extract_if(.., |_, copy| now >= copy.deadline);
         for (_, PendingCopy { client, key, .. }) in Vec::from_iter(expired) {
-            self.resume_upload(client, key, Bytes::new());
+            self.resume_upload(io, client, key, Bytes::new());
         }
     }
 
-    fn resume_upload(&mut self, client: Client, (credential, manifest): UploadKey, prefix: Bytes) {
+    fn resume_upload(
+        &mut self,
+        io: &mut Io,
+        client: Client,
+        (credential, manifest): UploadKey,
+        prefix: Bytes,
+    ) {
         let fragment = Fragment { manifest, offset: 0, bytes: prefix };
         let length = self.context.fragments.add_upload(credential, &fragment);
         let input =
             ShardInput::Response(client.connection, RelayFrame::Uploaded { manifest, length });
-        self.send_to_shard(client.shard, input);
+        io.workers.send_to_shard(client.shard, input);
     }
 }

@@ -3,37 +3,51 @@
 use std::sync::Arc;
 
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
+use hoska_wire::{RelayId, SignedDirectory};
 
-use super::Router;
+use super::{PeerEvent, Peers};
 use crate::context::Confirmation;
-use crate::endpoint::{ConnectionKey, Time};
-use crate::message::{Message, Peer, ReplicaInput, ShardInput};
+use crate::endpoint::ConnectionKey;
+use crate::message::Peer;
 use crate::protocol::PeerFrame;
 use crate::topology::Topology;
 
-impl Router {
+impl Peers {
+    /// Adopts a directory from the operator, if it descends from the current one.
+    pub fn publish_directory(&mut self, signed: SignedDirectory) {
+        self.update_directory(self.topology.try_update(signed));
+    }
+
+    /// Records that a client with the operator key has published the current directory.
+    pub fn confirm_by_operator(&mut self) {
+        self.is_confirmed_by_operator = true;
+        self.confirm_directory();
+    }
+
+    /// Returns true if the last announcement of the relay `id` was of this relay's directory.
+    pub fn has_same_directory(&self, id: &RelayId) -> bool {
+        let link = self.admitted.get(id).and_then(|connection| self.links.get(*connection));
+        let announcement = link.and_then(|link| link.announcement.as_ref());
+        announcement.is_some_and(|(page, _)| page.is_page_of(self.topology.signed()))
+    }
+
     /// Adopts and distributes `successor`, if the current topology has accepted it.
-    pub(super) fn update_directory(&mut self, successor: Option<Topology>, now: Time) {
+    fn update_directory(&mut self, successor: Option<Topology>) {
         let Some(topology) = successor.map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
         self.send_to_links(self.build_announcement());
-        self.informed_relays = self.peers.keys().copied().collect();
+        self.informed_relays = self.admitted.keys().copied().collect();
         if !self.is_listed(&self.context.id) {
             tracing::error!("this relay has been removed from the directory; stop it");
         }
-        for (id, connection) in self.peers.clone() {
+        for (id, connection) in self.admitted.clone() {
             if !self.is_listed(&id) || !self.is_listed(&self.context.id) {
                 self.begin_close(connection, "the relay has left the directory");
             }
         }
-        for shard in 0..self.context.shard_count {
-            self.send_to_shard(shard, ShardInput::Topology(topology.clone()));
-        }
-        self.send_to_replica(ReplicaInput::Topology(topology.clone()));
-        self.messages.push(Message::Topology(topology));
-        self.update_primary_partitions(now);
-        self.are_routes_stale = true;
+        self.events.push_back(PeerEvent::Topology(topology));
+        self.has_changed = true;
         self.confirm_directory();
     }
 
@@ -44,7 +58,6 @@ impl Router {
         connection: ConnectionKey,
         page: DirectoryPage,
         confirmation: Confirmation,
-        now: Time,
     ) -> Assembly {
         // Changes of releases before format 2 cannot be checked, so a relay of the network must vouch
         // for them. One that was installed from an outdated copy of the operator's files cannot.
@@ -56,10 +69,10 @@ impl Router {
         let assembly = link.assembler.add_page(page, topology.signed(), topology.operator_key());
         match &assembly {
             Assembly::Complete(signed) if is_vouched => {
-                self.update_directory(topology.try_update_from_peer(signed.clone()), now)
+                self.update_directory(topology.try_update_from_peer(signed.clone()))
             }
             Assembly::Complete(signed) => {
-                self.update_directory(topology.try_update(signed.clone()), now)
+                self.update_directory(topology.try_update(signed.clone()))
             }
             Assembly::Request(index) => self.send_frame(peer, PeerFrame::DirectoryRequest(*index)),
             Assembly::Pending | Assembly::Invalid => {}
@@ -73,11 +86,10 @@ impl Router {
         peer: Peer,
         page: DirectoryPage,
         confirmation: Confirmation,
-        now: Time,
     ) {
         let Some(connection) = peer.link else { return };
         if page.get_version() > self.topology.directory().version {
-            self.assemble_directory(peer, connection, page, confirmation, now);
+            self.assemble_directory(peer, connection, page, confirmation);
         } else if let Some(link) = self.links.get_mut(connection) {
             // Another source may have overtaken a transfer on this link.
             link.assembler = DirectoryAssembler::default();
@@ -86,20 +98,20 @@ impl Router {
         }
     }
 
-    pub(super) fn receive_device_directory(&mut self, page: DirectoryPage, now: Time) {
+    pub fn receive_device_directory(&mut self, page: DirectoryPage) {
         let (own, operator_key) = (self.topology.signed(), self.topology.operator_key());
         if page.get_version() > own.get_version()
             && let Assembly::Complete(signed) =
                 DirectoryAssembler::default().add_page(page, own, operator_key)
         {
-            self.update_directory(self.topology.try_update(signed), now);
+            self.update_directory(self.topology.try_update(signed));
         }
     }
 
     /// Takes the strongest confirmation of the relays with the same directory. In a new network none
     /// has one, so a majority suffices too. Each shard learns of this after the newest directory.
     pub(super) fn confirm_directory(&mut self) {
-        let links = self.peers.values().filter_map(|connection| self.links.get(*connection));
+        let links = self.admitted.values().filter_map(|connection| self.links.get(*connection));
         let announcements = links.filter_map(|link| link.announcement.as_ref());
         let agreeing = announcements.filter(|(page, _)| page.is_page_of(self.topology.signed()));
         let agreeing_count = agreeing.clone().count();
@@ -110,10 +122,7 @@ impl Router {
         let strongest = confirmations.chain(has_majority.then_some(Confirmation::Presumed)).max();
         if let Some(confirmation) = strongest.filter(|it| *it > self.context.get_confirmation()) {
             *self.context.directory_confirmation.lock() = confirmation;
-            for shard in 0..self.context.shard_count {
-                self.send_to_shard(shard, ShardInput::DirectoryConfirmed);
-            }
-            self.messages.push(Message::Topology(self.topology.clone()));
+            self.events.push_back(PeerEvent::DirectoryConfirmed);
             self.send_to_links(self.build_announcement());
         }
     }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use hoska_wire::Topic;
 use hoska_wire::placement::get_partition;
 
-use super::Router;
+use super::Coordinator;
 use super::routes::Route;
 use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::PeerFrame;
+use crate::workers::Io;
 
 const MAX_TOPICS_PER_FRAME: usize = 8192;
 
@@ -32,8 +33,8 @@ impl SubscriptionChanges {
     }
 }
 
-impl Router {
-    pub(super) fn subscribe_shard(&mut self, shard: usize, topics: Vec<Topic>, now: Time) {
+impl Coordinator {
+    pub fn subscribe_shard(&mut self, io: &mut Io, shard: usize, topics: Vec<Topic>, now: Time) {
         let mut changes = SubscriptionChanges::default();
         for topic in topics {
             if self.deliveries.add_shard(topic, shard) {
@@ -43,10 +44,10 @@ impl Router {
                 self.trackers.edit(topic, |tracker| tracker.set_replicas(route.iter_peers(), now));
             }
         }
-        self.send_subscription_changes(changes);
+        self.send_subscription_changes(io, changes);
     }
 
-    pub(super) fn unsubscribe_shard(&mut self, shard: usize, topics: Vec<Topic>) {
+    pub fn unsubscribe_shard(&mut self, io: &mut Io, shard: usize, topics: Vec<Topic>) {
         let mut changes = SubscriptionChanges::default();
         for topic in topics {
             if self.deliveries.remove_shard(topic, shard) {
@@ -54,22 +55,23 @@ impl Router {
                 changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
             }
         }
-        self.send_subscription_changes(changes);
+        self.send_subscription_changes(io, changes);
     }
 
-    pub(super) fn send_subscription_changes(&mut self, changes: SubscriptionChanges) {
-        self.send_topics(changes.added, PeerFrame::Subscribe);
-        self.send_topics(changes.removed, PeerFrame::Unsubscribe);
+    pub(super) fn send_subscription_changes(&mut self, io: &mut Io, changes: SubscriptionChanges) {
+        self.send_topics(io, changes.added, PeerFrame::Subscribe);
+        self.send_topics(io, changes.removed, PeerFrame::Unsubscribe);
     }
 
     fn send_topics(
         &mut self,
+        io: &mut Io,
         topics_by_peer: BTreeMap<Peer, Vec<Topic>>,
         to_frame: fn(Vec<Topic>) -> PeerFrame,
     ) {
         for (peer, topics) in topics_by_peer {
             for topics in topics.chunks(MAX_TOPICS_PER_FRAME) {
-                self.send_frame(peer, to_frame(topics.to_vec()));
+                io.peers.send_frame(peer, to_frame(topics.to_vec()));
             }
         }
     }

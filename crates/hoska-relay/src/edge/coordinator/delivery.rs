@@ -9,12 +9,13 @@ use bytes::Bytes;
 use hoska_wire::placement::Partition;
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::Router;
+use super::Coordinator;
 use crate::endpoint::Time;
 use crate::message::{Peer, ShardInput};
 use crate::rate_limit::RateLimit;
 use crate::recent_map::RecentMap;
 use crate::store::{FIRST_TOPIC, LAST_TOPIC, TopicCursor, to_topic_cursor};
+use crate::workers::Io;
 
 /// A later copy of an event is delivered again, and the device discards it. Longer than a link
 /// can be silent.
@@ -74,9 +75,10 @@ impl Deliveries {
     }
 }
 
-impl Router {
-    pub(super) fn handle_push(
+impl Coordinator {
+    pub fn handle_push(
         &mut self,
+        io: &mut Io,
         peer: Peer,
         topic: Topic,
         events: Vec<(EventId, Bytes)>,
@@ -89,7 +91,7 @@ impl Router {
             self.trackers
                 .edit(topic, |tracker| tracker.record_push(peer, id, new_event.is_some(), now));
             if let Some(envelope) = new_event {
-                self.deliver_event(&envelope, now);
+                self.deliver_event(io, &envelope, now);
             }
         }
     }
@@ -112,15 +114,15 @@ impl Router {
         (!self.context.is_omitted(&envelope)).then(|| Arc::new(envelope))
     }
 
-    fn deliver_event(&mut self, envelope: &Arc<Envelope>, now: Time) {
+    fn deliver_event(&mut self, io: &mut Io, envelope: &Arc<Envelope>, now: Time) {
         self.deliveries.recent_events.insert(envelope.id(), ());
         for shard in self.deliveries.iter_shards(envelope.topic()) {
             let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
-            self.send_unless_stalled(shard, input);
+            io.workers.send_unless_stalled(shard, input);
         }
     }
 
-    pub(super) fn fan_out_broadcast(&mut self, topic: Topic, payload: Bytes, now: Time) {
+    pub fn fan_out_broadcast(&mut self, io: &mut Io, topic: Topic, payload: Bytes, now: Time) {
         let key = (topic, blake3::hash(&payload));
         let Deliveries { topics, recent_broadcasts, .. } = &mut self.deliveries;
         if recent_broadcasts.get(&key).is_none()
@@ -129,18 +131,11 @@ impl Router {
         {
             recent_broadcasts.insert(key, ());
             for shard in self.deliveries.iter_shards(topic) {
-                self.send_unless_stalled(
+                io.workers.send_unless_stalled(
                     shard,
                     ShardInput::Broadcast { topic, payload: payload.clone() },
                 );
             }
-        }
-    }
-
-    /// Drops `input` if the shard is stalled. Its subscribers are told when it recovers.
-    pub(super) fn send_unless_stalled(&mut self, shard: usize, input: ShardInput) {
-        if !self.probes.is_shard_stalled(shard) {
-            self.send_to_shard(shard, input);
         }
     }
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use hoska_wire::Topic;
 use hoska_wire::placement::get_partition;
 
-use super::Router;
+use super::Coordinator;
+use super::digest_tracker::{DigestTracker, ReplicaStatus};
 use super::routes::Role;
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer, ShardInput};
-use crate::router::digest_tracker::{DigestTracker, ReplicaStatus};
+use crate::workers::Io;
 
 /// A primary replica that is full or catching up keeps thousands of trackers active, so they skip
 /// most ticks.
@@ -46,8 +47,8 @@ impl DigestTrackers {
     }
 }
 
-impl Router {
-    pub(super) fn send_checkpoints(&mut self, now: Time) {
+impl Coordinator {
+    pub(super) fn send_checkpoints(&mut self, io: &mut Io, now: Time) {
         if now < self.trackers.next_advance_time {
             return;
         }
@@ -55,11 +56,11 @@ impl Router {
         trackers.next_advance_time = now + ADVANCE_INTERVAL;
         trackers.active_topics.retain(|&topic| {
             let Some(tracker) = trackers.by_topic.get_mut(&topic) else { return false };
-            let versions = tracker.advance(|peer| self.get_replica_status(topic, peer), now);
+            let versions = tracker.advance(|peer| self.get_replica_status(io, topic, peer), now);
             for shard in self.deliveries.iter_shards(topic).filter(|_| !versions.is_empty()) {
                 let (connection, ids, versions) = (None, Vec::new(), versions.clone());
                 let input = ShardInput::DigestChanged { topic, connection, ids, versions };
-                self.send_unless_stalled(shard, input);
+                io.workers.send_unless_stalled(shard, input);
             }
             !tracker.is_balanced()
         });
@@ -68,11 +69,11 @@ impl Router {
 
     /// Tells a device that compares with `replica` what else it needs to be level with the live
     /// stream.
-    pub(super) fn complete_comparison(&mut self, query: &DeviceQuery, replica: Peer) {
+    pub(super) fn complete_comparison(&mut self, io: &mut Io, query: &DeviceQuery, replica: Peer) {
         let DeviceQuery { client, topic, known_version, .. } = *query;
         let mut trackers = std::mem::take(&mut self.trackers);
         let tracker = trackers.by_topic.get_mut(&topic);
-        let get_status = |peer| self.get_replica_status(topic, peer);
+        let get_status = |peer| self.get_replica_status(io, topic, peer);
         let (ids, versions) = tracker
             .map(|tracker| tracker.record_comparison(replica, known_version, get_status))
             .unwrap_or_default();
@@ -80,18 +81,18 @@ impl Router {
         if !ids.is_empty() || !versions.is_empty() {
             let connection = Some(client.connection);
             let input = ShardInput::DigestChanged { topic, connection, ids, versions };
-            self.send_unless_stalled(client.shard, input);
+            io.workers.send_unless_stalled(client.shard, input);
         }
     }
 
-    fn get_replica_status(&self, topic: Topic, peer: Peer) -> ReplicaStatus {
+    fn get_replica_status(&self, io: &Io, topic: Topic, peer: Peer) -> ReplicaStatus {
         let route = self.get_route(&topic);
         let is_degraded = |peer: Peer| {
-            let state = self.find_peer(&peer.id).map(|(_, state)| state);
+            let state = io.peers.find_peer(&peer.id).map(|(_, state)| state);
             state.is_none_or(|state| state.degraded.contains(get_partition(&topic)))
         };
         match route.replicas().iter().find(|replica| replica.peer == peer).map(|it| it.role) {
-            _ if !self.is_responsive(peer) => ReplicaStatus::Unreachable,
+            _ if !io.peers.is_responsive(peer) => ReplicaStatus::Unreachable,
             Some(role) if role != Role::FallbackReplica && !route.iter_peers().any(is_degraded) => {
                 ReplicaStatus::Replicating { is_complete: role == Role::CompletePrimary }
             }

@@ -6,13 +6,13 @@ use hoska_wire::{Class, Topic};
 
 /// The capacity of an edge, in the units of [`crate::cost::get_publish_cost`]. It must take the
 /// replicas much less than the publish timeout, or an overload turns all work into timeouts.
-pub(super) const EDGE_CAPACITY: usize = 32 << 20;
+pub(crate) const EDGE_CAPACITY: usize = 32 << 20;
 /// A replica has room for several edges. It is better that an edge refuses, before any work is
 /// done.
-pub(super) const REPLICA_CAPACITY: usize = 4 * EDGE_CAPACITY;
+pub(crate) const REPLICA_CAPACITY: usize = 4 * EDGE_CAPACITY;
 
 #[derive(Debug, Default)]
-pub(super) struct Admission<const CAPACITY: usize> {
+pub(crate) struct Admission<const CAPACITY: usize> {
     total_cost: usize,
     topic_costs: HashMap<Topic, usize>,
 }

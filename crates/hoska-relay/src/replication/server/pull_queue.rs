@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use hoska_wire::query::MAX_PAGE_BYTES;
 
-use super::Router;
-use super::link_output::MAX_BACKLOG_LENGTH;
+use super::ReplicaServer;
 use crate::cost::get_pull_cost;
 use crate::endpoint::Time;
-use crate::message::{Message, Peer, PeerRequest, ReadJob};
+use crate::message::{Peer, PeerRequest, ReadJob};
+use crate::peers::MAX_BACKLOG_LENGTH;
 use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
 use crate::refusal::OVERLOADED;
+use crate::workers::Io;
 
 /// Above the number of pulls that a relay runs with one peer.
 const MAX_QUEUED_PULLS: usize = 1024;
@@ -59,56 +60,63 @@ enum PullPriority {
     Scan,
 }
 
-impl Router {
-    pub(super) fn serve_pull(
+impl ReplicaServer {
+    pub fn serve_pull(
         &mut self,
+        io: &mut Io,
         request @ PeerRequest { peer, request_id, .. }: PeerRequest,
         pull: PullRequest,
         is_scan: bool,
         now: Time,
     ) {
         let priority = if is_scan { PullPriority::Scan } else { PullPriority::Normal };
-        let queue = &mut self.serving.pulls.entry(peer).or_default().queues[priority as usize];
+        let queue = &mut self.pulls.entry(peer).or_default().queues[priority as usize];
         if queue.len() < MAX_QUEUED_PULLS && pull.is_within_limits() {
             queue.push_back((request, pull));
-            self.advance_pulls(peer, now);
+            self.advance_pulls(io, peer, now);
         } else {
             let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
-            self.send_frame(peer, PeerFrame::Replication(frame));
+            io.peers.send_frame(peer, PeerFrame::Replication(frame));
         }
     }
 
-    pub(super) fn advance_all_pulls(&mut self, now: Time) {
-        for peer in Vec::from_iter(self.serving.pulls.keys().copied()) {
-            let write_delay = self.get_write_delay(peer, now);
-            self.serving.pulls.entry(peer).and_modify(|pulls| pulls.adapt_scan_pages(write_delay));
-            self.advance_pulls(peer, now);
+    pub(super) fn advance_all_pulls(&mut self, io: &mut Io, now: Time) {
+        for peer in Vec::from_iter(self.pulls.keys().copied()) {
+            let write_delay = io.peers.get_write_delay(peer, now);
+            self.pulls.entry(peer).and_modify(|pulls| pulls.adapt_scan_pages(write_delay));
+            self.advance_pulls(io, peer, now);
         }
     }
 
     /// Starts the reads for which the link to `peer` has room.
-    pub(super) fn advance_pulls(&mut self, peer: Peer, now: Time) {
+    pub(super) fn advance_pulls(&mut self, io: &mut Io, peer: Peer, now: Time) {
         for priority in [PullPriority::Normal, PullPriority::Scan] {
-            self.start_pull_reads(peer, priority, now);
+            self.start_pull_reads(io, peer, priority, now);
         }
     }
 
     /// Sends the response `frame` to a pull whose read had `cost`.
-    pub(super) fn finish_pull_read(&mut self, peer: Peer, frame: PeerFrame, cost: usize) {
-        let Some(pulls) = self.serving.pulls.get_mut(&peer) else { return };
+    pub(super) fn finish_pull_read(
+        &mut self,
+        io: &mut Io,
+        peer: Peer,
+        frame: PeerFrame,
+        cost: usize,
+    ) {
+        let Some(pulls) = self.pulls.get_mut(&peer) else { return };
         pulls.read_cost -= cost;
-        self.send_frame(peer, frame);
+        io.peers.send_frame(peer, frame);
     }
 
-    fn start_pull_reads(&mut self, peer: Peer, priority: PullPriority, now: Time) {
-        if self.is_congested(peer, now) {
+    fn start_pull_reads(&mut self, io: &mut Io, peer: Peer, priority: PullPriority, now: Time) {
+        if io.peers.is_congested(peer, now) {
             return;
         }
-        let queued_length = self.get_backlog_length(peer);
+        let queued_length = io.peers.get_backlog_length(peer);
         let (is_scan, page_length) =
-            (matches!(priority, PullPriority::Scan), self.get_replication_length(peer));
-        while self.serving.reads.can_admit((&peer.id).into())
-            && let Some(pulls) = self.serving.pulls.get_mut(&peer)
+            (matches!(priority, PullPriority::Scan), io.peers.get_replication_length(peer));
+        while self.reads.can_admit((&peer.id).into())
+            && let Some(pulls) = self.pulls.get_mut(&peer)
             && queued_length + pulls.read_cost < MAX_BACKLOG_LENGTH
             && let max_bytes = if is_scan { pulls.get_scan_page_bytes() } else { MAX_PAGE_BYTES }
             && (!is_scan
@@ -119,8 +127,8 @@ impl Router {
             pulls.has_scan_page |= is_scan && matches!(pull, PullRequest::Events(_));
             let cost = get_pull_cost(&pull);
             pulls.read_cost += cost;
-            self.serving.reads.add((&peer.id).into(), cost);
-            self.messages.push(Message::Reader(ReadJob::Pull(request, pull, max_bytes)));
+            self.reads.add((&peer.id).into(), cost);
+            io.workers.send_to_readers(ReadJob::Pull(request, pull, max_bytes));
         }
     }
 }

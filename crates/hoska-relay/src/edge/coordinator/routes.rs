@@ -1,14 +1,16 @@
 //! Chooses the replicas of each partition.
 
+use hoska_wire::Topic;
 use hoska_wire::placement::{PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
-use hoska_wire::{RelayId, Topic};
 
-use super::Router;
+use super::Coordinator;
 use super::subscriptions::SubscriptionChanges;
 use crate::endpoint::Time;
 use crate::message::Peer;
+use crate::partition_set::iter_partitions;
+use crate::peers::Peers;
 use crate::protocol::ReplicaState;
-use crate::topology::iter_partitions;
+use crate::workers::Io;
 
 #[derive(Debug, Default)]
 pub(super) struct Route {
@@ -81,45 +83,25 @@ impl Route {
     }
 }
 
-impl Router {
+impl Coordinator {
     pub(super) fn get_route(&self, topic: &Topic) -> &Route {
         &self.routes[usize::from(get_partition(topic))]
     }
 
-    /// Iterates over the fallback replicas of `partition` that can store events, in the order that
-    /// every edge uses.
-    pub(super) fn iter_fallback_replicas(
-        &self,
-        partition: Partition,
-    ) -> impl Iterator<Item = Peer> {
-        let fallback_replicas = self.iter_available_fallback_replicas(partition);
-        fallback_replicas.filter(|(_, state)| !state.is_full).map(|(peer, _)| peer)
-    }
-
-    fn iter_available_fallback_replicas(
-        &self,
-        partition: Partition,
-    ) -> impl Iterator<Item = (Peer, &ReplicaState)> {
-        let fallback_replicas =
-            if self.is_starting { &[] } else { self.topology.get_fallback_replicas(partition) };
-        let peers = fallback_replicas.iter().filter_map(|id| self.find_peer(id));
-        peers.filter(|(peer, state)| state.is_available && self.is_responsive(*peer))
-    }
-
-    pub(super) fn is_reachable(&self, id: &RelayId) -> bool {
-        self.find_peer(id).is_some_and(|(peer, _)| self.is_responsive(peer))
-    }
-
-    fn build_route(&self, partition: Partition) -> Route {
+    fn build_route(&self, io: &Io, partition: Partition) -> Route {
         let build_replica = |peer, role| RouteReplica {
             peer,
             role,
             lacks_link: false,
-            is_responsive: self.is_responsive(peer),
+            is_responsive: io.peers.is_responsive(peer),
             is_full: false,
         };
-        let primaries =
-            self.topology.get_primaries(partition).iter().filter_map(|id| self.find_peer(id));
+        let primaries = io
+            .peers
+            .topology()
+            .get_primaries(partition)
+            .iter()
+            .filter_map(|id| io.peers.find_peer(id));
         let primaries = primaries.filter(|(_, state)| state.is_available).map(|(peer, state)| {
             let is_complete = state.complete.contains(partition);
             let role = if is_complete { Role::CompletePrimary } else { Role::IncompletePrimary };
@@ -136,7 +118,7 @@ impl Router {
         if responsive_count < PRIMARY_COUNT || degraded_count < 2 {
             route.replicas.iter_mut().for_each(|primary| primary.lacks_link = false);
         }
-        let mut fallback_replicas = self.iter_available_fallback_replicas(partition);
+        let mut fallback_replicas = iter_fallback_replicas(&io.peers, partition);
         while route.count_writable_replicas() < SAVED_RECEIPT_COUNT
             && let Some((peer, state)) = fallback_replicas.next()
         {
@@ -148,10 +130,10 @@ impl Router {
         route
     }
 
-    pub(super) fn update_routes(&mut self, now: Time) {
+    pub fn update_routes(&mut self, io: &mut Io, now: Time) {
         let mut subscription_changes = SubscriptionChanges::default();
         for partition in iter_partitions() {
-            let route = self.build_route(partition);
+            let route = self.build_route(io, partition);
             let previous = &self.routes[usize::from(partition)];
             if route.replicas == previous.replicas {
                 continue;
@@ -163,11 +145,25 @@ impl Router {
             }
             self.routes[usize::from(partition)] = route;
         }
-        self.send_subscription_changes(subscription_changes);
-        self.report_unreachable_relays(now);
-        self.advance_publishes(now);
-        self.advance_queries(now);
-        self.advertise_state();
-        self.report_active_fallback_replicas();
+        self.send_subscription_changes(io, subscription_changes);
+        self.report_unreachable_relays(io, now);
+        self.advance_publishes(io, now);
+        self.advance_queries(io, now);
+        io.peers.advertise_state();
+        self.report_active_fallback_replicas(io);
     }
+}
+
+/// Iterates over the available fallback replicas of `partition`, in the order that every edge uses.
+pub(super) fn iter_fallback_replicas(
+    peers: &Peers,
+    partition: Partition,
+) -> impl Iterator<Item = (Peer, &ReplicaState)> {
+    let ids = if peers.is_starting() {
+        &[]
+    } else {
+        peers.topology().get_placement(partition).fallbacks()
+    };
+    let replicas = ids.iter().filter_map(|id| peers.find_peer(id));
+    replicas.filter(|(peer, state)| state.is_available && peers.is_responsive(*peer))
 }

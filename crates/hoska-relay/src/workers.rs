@@ -1,10 +1,11 @@
-//! Measures how far the shards and the replica are behind, by sending probes through their queues.
+//! The router's messages to the other threads. Probes through their queues measure how far the
+//! shards and the replica are behind.
 
 use std::time::Duration;
 
-use super::Router;
 use crate::endpoint::Time;
-use crate::message::{Message, ReplicaInput, ShardInput};
+use crate::message::{Message, ReadJob, ReplicaInput, ShardInput};
+use crate::peers::Peers;
 
 /// While a shard is this far behind, the edge refuses ordinary messages. It is above the lag
 /// that the devices of a failed relay cause when they move here.
@@ -43,23 +44,47 @@ struct ShardProbe {
     is_stalled: bool,
 }
 
-#[derive(Debug)]
-pub(super) struct Probes {
-    shards: Vec<ShardProbe>,
-    replica: Probe,
+/// What the components on the router's thread send through.
+pub(crate) struct Io {
+    pub peers: Peers,
+    pub workers: Workers,
 }
 
-impl Probes {
+pub(crate) struct Workers {
+    shards: Vec<ShardProbe>,
+    replica: Probe,
+    pub messages: Vec<Message>,
+}
+
+impl Workers {
     pub fn new(shard_count: usize) -> Self {
-        Self { shards: vec![ShardProbe::default(); shard_count], replica: Probe::default() }
+        let shards = vec![ShardProbe::default(); shard_count];
+        Self { shards, replica: Probe::default(), messages: Vec::new() }
     }
 
-    pub fn record_shard_input(&mut self, shard: usize) {
+    pub fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
         self.shards[shard].probe.has_work = true;
+        self.messages.push(Message::Shard(shard, input));
     }
 
-    pub fn record_replica_input(&mut self) {
+    pub fn send_to_shards(&mut self, build_input: impl Fn() -> ShardInput) {
+        (0..self.shards.len()).for_each(|shard| self.send_to_shard(shard, build_input()));
+    }
+
+    /// Drops `input` if the shard is stalled. Its subscribers are told when it recovers.
+    pub fn send_unless_stalled(&mut self, shard: usize, input: ShardInput) {
+        if !self.shards[shard].is_stalled {
+            self.send_to_shard(shard, input);
+        }
+    }
+
+    pub fn send_to_replica(&mut self, input: ReplicaInput) {
         self.replica.has_work = true;
+        self.messages.push(Message::Replica(input));
+    }
+
+    pub fn send_to_readers(&mut self, job: ReadJob) {
+        self.messages.push(Message::Reader(job));
     }
 
     pub fn finish_replica_probe(&mut self) {
@@ -70,38 +95,34 @@ impl Probes {
         self.replica.get_age(now) > REPLICA_STALL_TIMEOUT
     }
 
-    pub fn is_shard_stalled(&self, shard: usize) -> bool {
-        self.shards[shard].is_stalled
-    }
-
     pub fn is_fan_out_behind(&self, now: Time) -> bool {
         let get_lag = |shard: &ShardProbe| shard.last_lag.max(shard.probe.get_age(now));
         self.shards.iter().any(|shard| get_lag(shard) > MAX_FAN_OUT_LAG)
     }
-}
 
-impl Router {
-    pub(super) fn send_probes(&mut self, now: Time) {
-        for (index, shard) in self.probes.shards.iter_mut().enumerate() {
+    pub fn send_probes(&mut self, now: Time) {
+        for (index, shard) in self.shards.iter_mut().enumerate() {
             shard.is_stalled |= shard.probe.get_age(now) > SHARD_STALL_TIMEOUT;
             shard.probe.has_work |= shard.last_lag > MAX_FAN_OUT_LAG;
             if shard.probe.try_start(now) {
                 self.messages.push(Message::Shard(index, ShardInput::Probe));
             }
         }
-        if self.probes.replica.try_start(now) {
+        if self.replica.try_start(now) {
             self.messages.push(Message::Replica(ReplicaInput::Probe));
         }
     }
 
-    pub(super) fn finish_shard_probe(&mut self, index: usize, write_lag: Duration, now: Time) {
-        let shard = &mut self.probes.shards[index];
+    /// Returns the shard's lag, and whether inputs for it were dropped.
+    pub fn finish_shard_probe(
+        &mut self,
+        index: usize,
+        write_lag: Duration,
+        now: Time,
+    ) -> (Duration, bool) {
+        let shard = &mut self.shards[index];
         shard.last_lag = shard.probe.get_age(now) + write_lag;
         shard.probe.sent_at = None;
-        self.context.metrics.fan_out_lag_seconds.observe(shard.last_lag.as_secs_f64());
-        if std::mem::take(&mut shard.is_stalled) {
-            let topics = self.deliveries.iter_topics().collect();
-            self.send_to_shard(index, ShardInput::Skipped(topics));
-        }
+        (shard.last_lag, std::mem::take(&mut shard.is_stalled))
     }
 }

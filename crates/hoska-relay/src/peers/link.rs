@@ -8,12 +8,11 @@ use hoska_wire::codec::{self, DecodeError};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
 use hoska_wire::{RelayId, SignedDirectory};
 
-use super::Router;
-use super::completeness::GAP_TIMEOUT;
 use super::link_output::LinkOutput;
+use super::{PeerEvent, Peers};
 use crate::context::Confirmation;
 use crate::endpoint::{ConnectionKey, OutputState, TICK_INTERVAL, Time, Traffic};
-use crate::message::{Message, Peer, ReplicaInput};
+use crate::message::Peer;
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, PeerFrame, ReplicaState};
 use crate::refusal::OVERLOADED;
 
@@ -31,7 +30,10 @@ const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(4);
 const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(250);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this much silence, queries prefer another replica.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A longer silence of a link is a gap. It is below the time after which an edge turns to fallback
+/// replicas, so a relay notices a partition before the other side can save without its side.
+pub(crate) const GAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this much silence, requests no longer count on the relay. The link stays open, because a
 /// congested network causes such silences, and a new link makes devices compare and read again.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,8 +51,6 @@ pub(super) struct Link {
     pub assembler: DirectoryAssembler,
     /// The peer's last page, and the confirmation of its directory.
     pub announcement: Option<(DirectoryPage, Confirmation)>,
-    pub sent_report_count: u64,
-    pub acknowledged_report_count: u64,
     input: BytesMut,
     output: LinkOutput,
     is_responsive: bool,
@@ -58,6 +58,18 @@ pub(super) struct Link {
     has_deferred_push: bool,
     last_received: Time,
     last_sent: Time,
+}
+
+/// The result of [`Peers::receive_frame`].
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is only returned, and a box would cost an allocation per frame"
+)]
+pub(crate) enum Received {
+    /// A frame of an admitted link, for the edge or the replica.
+    Frame(Peer, PeerFrame),
+    /// The frame concerned only the link or the directory.
+    Handled,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +90,7 @@ impl Link {
     }
 
     /// Returns the peer's ID if `bytes` end a gap.
-    pub fn buffer_input(&mut self, bytes: &[u8], now: Time) -> Option<RelayId> {
+    fn buffer_input(&mut self, bytes: &[u8], now: Time) -> Option<RelayId> {
         self.input.extend_from_slice(bytes);
         // A stranger cannot extend its time by sending slowly.
         if !self.is_known() {
@@ -93,7 +105,7 @@ impl Link {
     }
 
     /// Returns the next frame, or `None` if it is incomplete.
-    pub fn decode_frame(&mut self) -> Result<Option<PeerFrame>, DecodeError> {
+    fn decode_frame(&mut self) -> Result<Option<PeerFrame>, DecodeError> {
         match codec::split_frame(&mut self.input)? {
             Some(payload) if payload.len() > MAX_PEER_FRAME_LENGTH => {
                 Err(DecodeError::FrameTooLong { length: payload.len() })
@@ -143,16 +155,14 @@ impl Link {
     }
 }
 
-impl Router {
-    pub(super) fn open_link(&mut self, id: RelayId, now: Time) -> ConnectionKey {
+impl Peers {
+    pub fn open_link(&mut self, id: RelayId, now: Time) -> ConnectionKey {
         let connection = self.links.insert(Link {
             id,
             phase: Phase::Unknown,
             state: ReplicaState::default(),
             assembler: DirectoryAssembler::default(),
             announcement: None,
-            sent_report_count: 0,
-            acknowledged_report_count: 0,
             input: BytesMut::new(),
             output: LinkOutput::default(),
             is_responsive: true,
@@ -187,26 +197,50 @@ impl Router {
         }
     }
 
-    pub(super) fn receive_frame(&mut self, connection: ConnectionKey, frame: PeerFrame, now: Time) {
-        let Some(link) = self.links.get(connection) else { return };
+    /// Buffers the input of a link, which [`Self::receive_frame`] then decodes.
+    pub fn receive(&mut self, connection: ConnectionKey, bytes: &[u8], now: Time) {
+        let link = self.links.get_mut(connection);
+        if let Some(id) = link.and_then(|link| link.buffer_input(bytes, now)) {
+            self.events.push_back(PeerEvent::Gap(Peer { id, link: Some(connection) }));
+        }
+    }
+
+    /// Decodes the next frame of a link, and returns `None` once its input has no more.
+    pub fn receive_frame(&mut self, connection: ConnectionKey, now: Time) -> Option<Received> {
+        let link = self.links.get_mut(connection).filter(|link| !link.is_closing())?;
         let peer = Peer { id: link.id, link: Some(connection) };
+        let frame = match link.decode_frame() {
+            Ok(frame) => frame?,
+            Err(error) => {
+                self.begin_close(connection, &error.to_string());
+                return Some(Received::Handled);
+            }
+        };
         match (link.phase, frame) {
-            (Phase::Admitted, frame) => self.handle_frame(peer, frame, now),
+            (Phase::Admitted, PeerFrame::Heartbeat) => {}
+            (Phase::Admitted, PeerFrame::Directory { page, confirmation }) => {
+                self.receive_directory(peer, page, confirmation)
+            }
             (Phase::Greeted, PeerFrame::Directory { page, confirmation }) => {
-                self.receive_directory(peer, page, confirmation, now);
+                self.receive_directory(peer, page, confirmation);
                 self.admit_link(peer, connection, now);
             }
             (Phase::Unknown, PeerFrame::Directory { page, confirmation }) => {
                 self.identify_link(peer, connection, page, confirmation, now)
             }
             // The peer needs the directory to learn who this relay is.
-            (Phase::Greeted | Phase::Removed, PeerFrame::DirectoryRequest(first_index)) => {
-                self.serve_directory(peer, first_index)
+            (
+                Phase::Admitted | Phase::Greeted | Phase::Removed,
+                PeerFrame::DirectoryRequest(first_index),
+            ) => self.serve_directory(peer, first_index),
+            (Phase::Admitted | Phase::Unknown, PeerFrame::State(state)) => {
+                (link.state, self.has_changed) = (state, true)
             }
-            (Phase::Unknown, PeerFrame::State(state)) => self.set_peer_state(peer, state),
+            (Phase::Admitted, frame) => return Some(Received::Frame(peer, frame)),
             (Phase::Removed, _) => {}
             _ => self.begin_close(connection, "the first frame is not a directory"),
         }
+        Some(Received::Handled)
     }
 
     /// Continues the link of a key that is not in the directory, if the peer's own directory lists it.
@@ -218,7 +252,7 @@ impl Router {
         confirmation: Confirmation,
         now: Time,
     ) {
-        let assembly = self.assemble_directory(peer, connection, page, confirmation, now);
+        let assembly = self.assemble_directory(peer, connection, page, confirmation);
         let is_listed = self.is_listed(&peer.id);
         let Some(link) = self.links.get_mut(connection) else { return };
         let is_former_relay = |signed: &SignedDirectory| {
@@ -247,15 +281,14 @@ impl Router {
             return self.begin_close(connection, "the key is not in the directory");
         };
         (link.phase, link.last_received) = (Phase::Admitted, now);
-        if let Some(&previous) = self.peers.get(&peer.id) {
+        if let Some(&previous) = self.admitted.get(&peer.id) {
             self.begin_close(previous, "the relay has connected again");
         }
         tracing::info!(relay = %peer.id, "link is up");
-        self.peers.insert(peer.id, connection);
+        self.admitted.insert(peer.id, connection);
         self.informed_relays.insert(peer.id);
-        self.context.metrics.connected_relays.set(self.peers.len() as i64);
-        self.send_to_replica(ReplicaInput::LinkUp(peer));
-        self.add_source(peer, now);
+        self.context.metrics.connected_relays.set(self.admitted.len() as i64);
+        self.events.push_back(PeerEvent::LinkUp(peer));
         self.confirm_directory();
     }
 
@@ -270,42 +303,39 @@ impl Router {
             return tracing::debug!(key = %peer.id, reason, "link was not admitted");
         }
         tracing::warn!(relay = %peer.id, reason, "link is down");
-        self.peers.remove(&peer.id);
-        self.context.metrics.connected_relays.set(self.peers.len() as i64);
-        self.serving.remove_edge(peer);
-        self.send_to_replica(ReplicaInput::LinkDown(peer.id));
-        (self.are_routes_stale, self.is_completeness_stale) = (true, true);
-    }
-
-    pub(super) fn set_peer_state(&mut self, peer: Peer, state: ReplicaState) {
-        if let Some(link) = peer.link.and_then(|connection| self.links.get_mut(connection)) {
-            link.state = state;
-            self.are_routes_stale = true;
-        }
+        self.admitted.remove(&peer.id);
+        self.context.metrics.connected_relays.set(self.admitted.len() as i64);
+        self.events.push_back(PeerEvent::LinkDown(peer));
+        self.has_changed = true;
     }
 
     /// Returns how to reach a relay, and what it advertises.
-    pub(super) fn find_peer(&self, id: &RelayId) -> Option<(Peer, &ReplicaState)> {
+    pub fn find_peer(&self, id: &RelayId) -> Option<(Peer, &ReplicaState)> {
         if *id == self.context.id {
             return Some((self.get_local_peer(), &self.state));
         }
-        let connection = *self.peers.get(id)?;
+        let connection = *self.admitted.get(id)?;
         Some((Peer { id: *id, link: Some(connection) }, &self.links.get(connection)?.state))
     }
 
     /// Returns true if requests sent to `peer` can be expected to get an answer.
-    pub(super) fn is_responsive(&self, peer: Peer) -> bool {
+    pub fn is_responsive(&self, peer: Peer) -> bool {
         let is_responsive = |link: &Link| link.phase == Phase::Admitted && link.is_responsive;
         peer.link.is_none_or(|connection| self.links.get(connection).is_some_and(is_responsive))
     }
 
+    /// Returns true if `id` is this relay, or has a responsive link.
+    pub fn is_reachable(&self, id: &RelayId) -> bool {
+        self.find_peer(id).is_some_and(|(peer, _)| self.is_responsive(peer))
+    }
+
     /// Returns true if the relay `id` has a link that is not in a gap.
-    pub(super) fn is_reachable_without_gap(&self, id: &RelayId, now: Time) -> bool {
-        let link = self.peers.get(id).and_then(|connection| self.links.get(*connection));
+    pub fn is_reachable_without_gap(&self, id: &RelayId, now: Time) -> bool {
+        let link = self.admitted.get(id).and_then(|connection| self.links.get(*connection));
         link.is_some_and(|link| now <= link.last_received + GAP_TIMEOUT)
     }
 
-    pub(super) fn is_suspect(&self, peer: Peer, now: Time) -> bool {
+    pub fn is_suspect(&self, peer: Peer, now: Time) -> bool {
         let is_silent = |link: &Link| now > link.last_received + SUSPICION_TIMEOUT;
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
@@ -315,24 +345,24 @@ impl Router {
     }
 
     /// Returns true if the relay is alive, but an event would wait in a standing queue for it.
-    pub(super) fn is_link_behind(&self, peer: Peer, now: Time) -> bool {
+    pub fn is_link_behind(&self, peer: Peer, now: Time) -> bool {
         self.find_output(peer).is_some_and(|it| it.is_behind(now)) && self.is_responsive(peer)
     }
 
-    pub(super) fn is_link_full(&self, peer: Peer, now: Time) -> bool {
+    pub fn is_link_full(&self, peer: Peer, now: Time) -> bool {
         self.find_output(peer).is_some_and(|it| it.is_full(now)) && self.is_responsive(peer)
     }
 
-    pub(super) fn get_backlog_length(&self, peer: Peer) -> usize {
+    pub fn get_backlog_length(&self, peer: Peer) -> usize {
         self.find_output(peer).map_or(0, LinkOutput::get_backlog_length)
     }
 
-    pub(super) fn get_replication_length(&self, peer: Peer) -> usize {
+    pub fn get_replication_length(&self, peer: Peer) -> usize {
         self.find_output(peer).map_or(0, LinkOutput::get_replication_length)
     }
 
     /// Returns how long the oldest backlog frame or a heartbeat for `peer` has waited for the link.
-    pub(super) fn get_write_delay(&self, peer: Peer, now: Time) -> Duration {
+    pub fn get_write_delay(&self, peer: Peer, now: Time) -> Duration {
         let link = peer.link.and_then(|connection| self.links.get(connection));
         link.map_or(Duration::ZERO, |link| {
             let heartbeat_time = link.last_sent + HEARTBEAT_INTERVAL + TICK_INTERVAL;
@@ -340,11 +370,11 @@ impl Router {
         })
     }
 
-    pub(super) fn is_congested(&self, peer: Peer, now: Time) -> bool {
+    pub fn is_congested(&self, peer: Peer, now: Time) -> bool {
         self.find_output(peer).is_some_and(|output| output.is_backlog_full(now))
     }
 
-    pub(super) fn send_frame(&mut self, peer: Peer, frame: PeerFrame) {
+    pub fn send_frame(&mut self, peer: Peer, frame: PeerFrame) {
         self.send_to_all([peer], frame);
     }
 
@@ -357,7 +387,7 @@ impl Router {
     }
 
     /// Queues `frame` for each peer, encoding it at most once.
-    pub(super) fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
+    pub fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
         let is_deferred = matches!(frame, PeerFrame::Push { .. } | PeerFrame::Digest { .. });
         let (mut encoding, mut is_for_self) = (None, false);
         for peer in peers {
@@ -409,7 +439,7 @@ impl Router {
             let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT;
             if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
                 tracing::debug!(relay = %link.id, is_responsive, "link changed state");
-                self.are_routes_stale = true;
+                self.has_changed = true;
             }
             let timeout =
                 if link.phase != Phase::Unknown { LINK_TIMEOUT } else { RESPONSE_TIMEOUT };
@@ -447,7 +477,7 @@ impl Router {
             };
             let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
             let missing = relays.filter(|id| is_dialed(id) && !connected.contains(id));
-            self.messages.extend(missing.map(Message::Dial));
+            self.events.extend(missing.map(PeerEvent::Dial));
         }
     }
 }

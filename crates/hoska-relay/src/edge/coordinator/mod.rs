@@ -1,0 +1,107 @@
+//! The part of an edge that faces the replicas. It sends the requests of the shards' devices to
+//! the replicas of their topics, and merges what those push into one stream for the shards.
+
+mod checkpoints;
+mod delivery;
+mod digest_tracker;
+mod outages;
+mod publish;
+mod query;
+mod reports;
+mod root_cache;
+mod routes;
+mod subscriptions;
+mod uploads;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hoska_wire::{Digest, Topic};
+
+use self::checkpoints::DigestTrackers;
+use self::delivery::Deliveries;
+use self::publish::Publishes;
+use self::query::PendingQuery;
+use self::reports::Reports;
+use self::root_cache::RootCache;
+use self::routes::Route;
+use self::uploads::PendingCopy;
+use crate::context::Context;
+use crate::endpoint::Time;
+use crate::message::{Peer, ShardInput};
+use crate::partition_set::iter_partitions;
+use crate::protocol::{PeerFrame, PeerRequestId};
+use crate::workers::Io;
+
+pub(crate) struct Coordinator {
+    context: Arc<Context>,
+    /// Indexed by partition.
+    routes: Vec<Route>,
+    reports: Reports,
+    deliveries: Deliveries,
+    trackers: DigestTrackers,
+    publishes: Publishes,
+    queries: BTreeMap<PeerRequestId, PendingQuery>,
+    upload_copies: BTreeMap<PeerRequestId, PendingCopy>,
+    root_cache: RootCache,
+    next_request_id: PeerRequestId,
+}
+
+impl Coordinator {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            routes: iter_partitions().map(|_| Route::default()).collect(),
+            reports: Reports::default(),
+            deliveries: Deliveries::default(),
+            trackers: DigestTrackers::default(),
+            publishes: Publishes::default(),
+            queries: BTreeMap::new(),
+            upload_copies: BTreeMap::new(),
+            root_cache: RootCache::default(),
+            next_request_id: 0,
+        }
+    }
+
+    /// Runs the timers. Call it once per tick.
+    pub fn advance(&mut self, io: &mut Io, now: Time) {
+        self.report_unreachable_relays(io, now);
+        self.update_degradation(io, now);
+        self.deliveries.remove_expired(now);
+        self.send_checkpoints(io, now);
+        self.expire_upload_copies(io, now);
+        self.advance_publishes(io, now);
+        self.advance_queries(io, now);
+    }
+
+    /// Returns true if every admitted publish has an outcome.
+    pub fn is_idle(&self) -> bool {
+        self.publishes.is_idle()
+    }
+
+    pub fn send_broadcast(&self, io: &mut Io, topic: Topic, payload: Bytes) {
+        let replicas = self.get_route(&topic).iter_peers();
+        io.peers.send_to_all(replicas, PeerFrame::Broadcast { topic, payload });
+    }
+
+    pub fn record_digest(&mut self, replica: Peer, topic: Topic, digest: Digest, now: Time) {
+        self.trackers.edit(topic, |tracker| tracker.record_digest(replica, digest, now));
+    }
+
+    /// Handles the response to a probe. A shard that was stalled has missed deliveries.
+    pub fn finish_shard_probe(&self, io: &mut Io, shard: usize, write_lag: Duration, now: Time) {
+        let (lag, was_stalled) = io.workers.finish_shard_probe(shard, write_lag, now);
+        self.context.metrics.fan_out_lag_seconds.observe(lag.as_secs_f64());
+        if was_stalled {
+            let topics = self.deliveries.iter_topics().collect();
+            io.workers.send_to_shard(shard, ShardInput::Skipped(topics));
+        }
+    }
+
+    fn allocate_request_id(&mut self) -> PeerRequestId {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+}
