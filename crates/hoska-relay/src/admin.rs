@@ -40,9 +40,9 @@ pub struct RelayStatus {
     pub event_count: u64,
     /// The size of the stored events.
     pub stored_bytes: u64,
-    /// The number of primary partitions for which the relay may lack saved events.
+    /// The number of its partitions in which the relay may lack events, or does not count toward quorums.
     pub catching_up_partition_count: u64,
-    /// The number of partitions with events that some primary replica has not confirmed. A draining
+    /// The number of partitions with events that some replica has not confirmed. A draining
     /// relay can be removed when this is zero.
     pub under_replicated_partition_count: u64,
     /// The relays from which this one must copy before it has caught up.

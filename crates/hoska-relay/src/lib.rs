@@ -1,11 +1,13 @@
 //! A relay stores and forwards ciphertext. It cannot decrypt or validate the contents of an event.
 //!
 //! ```text
-//! devices <-> shards <-> router <-> other relays
-//!                         |   \
-//!                     replica   readers
-//!                         |   /
-//!                         store
+//! devices <-> edge::Shard <-> edge::Coordinator <-> peers <-> other relays
+//!                                                     |
+//!                                        replication::ReplicaServer
+//!                                             |              |
+//!                                  replication::Replica   readers
+//!                                             |              |
+//!                                             +--- store ----+
 //! ```
 //!
 //! Each component is a state machine that performs no network I/O, reads no clock and exchanges

@@ -76,7 +76,7 @@ define_metrics! {
     repaired_events: Counter = Counter::default(),
     /// Events that were deleted at the end of the retention period.
     expired_events: Counter = Counter::default(),
-    /// How long a due sweep has waited for all relays to confirm the retention period.
+    /// How long a due sweep has waited for the replicas of a partition to confirm the retention period.
     retention_delay_seconds: Gauge = Gauge::default(),
     /// Stored events, and parts of the log, that are corrupt or unreadable and not replaced yet.
     damaged_events: Gauge = Gauge::default(),
@@ -90,9 +90,9 @@ define_metrics! {
     ready: Gauge = Gauge::default(),
     /// 1 while the directory lists the relay as draining.
     draining: Gauge = Gauge::default(),
-    /// Primary partitions for which the relay may lack saved events.
+    /// Its partitions in which the relay may lack events, or does not count toward quorums.
     catching_up_partitions: Gauge = Gauge::default(),
-    /// Partitions with events that some primary replica has not confirmed.
+    /// Partitions with events that some replica has not confirmed.
     under_replicated_partitions: Gauge = Gauge::default(),
     /// Other relays with a working link.
     connected_relays: Gauge = Gauge::default(),

@@ -22,7 +22,8 @@ use super::segments::SegmentedLog;
 use super::{Result, Storage, StorageError, Visitor};
 use crate::files;
 
-const FORMAT_VERSION: u32 = 1;
+/// A store of version 2 can have events that an earlier release would take for garbage, and delete.
+const FORMAT_VERSION: u32 = 2;
 const VERSION_FILE: &str = "format-version";
 const STORE_ID_FILE: &str = "store-id";
 const INDEX_DIRECTORY: &str = "index";
@@ -63,8 +64,12 @@ impl DiskStorage {
     /// Opens or creates the storage in `root`, and locks it against other processes.
     pub fn open(root: &Path) -> Result<Self> {
         // Opening the log writes to it, which must not happen to a store of another format.
-        check_version(&root.join(VERSION_FILE))?;
+        let version = read_version(&root.join(VERSION_FILE))?;
         let log = SegmentedLog::open(root)?;
+        if version < FORMAT_VERSION {
+            raise_version(&root.join(VERSION_FILE))
+                .map_err(StorageError::io("upgrade the store"))?;
+        }
         let (database, index) = open_or_replace_index(root)?;
         let (buffered_rows, has_lacked_space) = Default::default();
         Ok(Self { root: root.to_owned(), database, index, buffered_rows, has_lacked_space, log })
@@ -105,19 +110,30 @@ impl DiskStorage {
     }
 }
 
-fn check_version(path: &Path) -> Result<()> {
+/// Returns the store's format version if this release can open it, and records it for a new store.
+fn read_version(path: &Path) -> Result<u32> {
     match fs::read_to_string(path) {
-        Ok(text) if text.trim().parse() == Ok(FORMAT_VERSION) => Ok(()),
-        Ok(text) => Err(StorageError::UnsupportedVersion {
-            found: text.trim().to_owned(),
-            expected: FORMAT_VERSION,
-        }),
+        Ok(text) => match text.trim().parse() {
+            Ok(version @ 1..=FORMAT_VERSION) => Ok(version),
+            _ => Err(StorageError::UnsupportedVersion {
+                found: text.trim().to_owned(),
+                expected: FORMAT_VERSION,
+            }),
+        },
         Err(error) if error.kind() == ErrorKind::NotFound => {
             files::write_atomically(path, format!("{FORMAT_VERSION}\n").as_bytes())
+                .map(|()| FORMAT_VERSION)
                 .map_err(|error| StorageError::io("create the store")(io::Error::other(error)))
         }
         Err(error) => Err(StorageError::io(format!("read {}", path.display()))(error)),
     }
+}
+
+/// Overwrites the one digit in place, which is atomic and needs no free space.
+fn raise_version(path: &Path) -> io::Result<()> {
+    let mut file = fs::OpenOptions::new().write(true).open(path)?;
+    io::Write::write_all(&mut file, format!("{FORMAT_VERSION}\n").as_bytes())?;
+    file.sync_all()
 }
 
 fn open_or_replace_index(root: &Path) -> Result<(Database, Keyspace)> {

@@ -149,9 +149,9 @@ fn open_store_and_unknown_format_are_refused() {
     let writer = open_writer(root.path());
     assert!(matches!(DiskStorage::open(root.path()), Err(StorageError::Locked(_))));
     drop(writer);
-    fs::write(root.path().join("format-version"), "2\n").unwrap();
+    fs::write(root.path().join("format-version"), "3\n").unwrap();
     let error = DiskStorage::open(root.path()).err().unwrap();
-    assert_eq!(error.to_string(), r#"store has format version "2"; expected 1"#);
+    assert_eq!(error.to_string(), r#"store has format version "3"; expected 2"#);
 }
 
 #[test]
@@ -170,6 +170,7 @@ fn store_of_format_version_1_opens() {
         fs::copy(fixture.join(name), root.path().join(name)).unwrap();
     }
     check_contents(&open_writer(root.path()), 0..20);
+    assert_eq!(fs::read_to_string(root.path().join("format-version")).unwrap(), "2\n");
 }
 
 #[test]

@@ -125,13 +125,12 @@ fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     const FLOODER_COUNT: usize = 14;
     let mut run = start_groups(FLOODER_COUNT + 2);
     share_edge(&mut run, FLOODER_COUNT + 2);
-    // Drafts that wait for the first round would share publishes.
-    (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
-    run.wait(500);
     // A receipt of relay 1 frees a sender's window, while the edge keeps the publish until a second.
     [0, 2].into_iter().for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
     while (0..FLOODER_COUNT).all(|device| run.count_overload_refusals(device) == 0) {
-        assert!(run.count_messages() < 3000, "the edge refuses nothing");
+        // The round before a rotation waits until a slow replica has stored any competing key, so
+        // some senders only queue drafts for one commit. The second commit ends at 6,500 messages.
+        assert!(run.count_messages() < 6000, "the edge refuses nothing");
         (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
         run.wait(3);
     }
