@@ -100,6 +100,8 @@ fn expire_thread(is_retention_set_first: bool) -> (Run, Range<usize>) {
     run.wait(1000);
     run.grant(0, 2);
     let third = run.reply(0, second);
+    // The next epoch may expire in a later sweep, which must compact the logs too.
+    run.send_many(0, MESSAGE_COUNT);
     run.wait_until(|run| run.is_applied(2, third));
     if !is_retention_set_first {
         run.apply(Step::SetRetention(RETENTION_SECONDS));
