@@ -65,6 +65,8 @@ pub struct Memory {
     /// The inboxes of the devices that queued grants and links admit, by group.
     pub invitee_inboxes: BTreeMap<Topic, BTreeSet<Topic>>,
     pub synced_topics: BTreeSet<Topic>,
+    /// Those of them that only a read quorum has synced.
+    pub partial_topics: BTreeSet<Topic>,
     /// The device has the control events that were saved before these times.
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub sync_evidence: SyncEvidence,
@@ -136,6 +138,7 @@ impl Memory {
             may_have_unconfirmed_grants: true,
             invitee_inboxes: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
+            partial_topics: BTreeSet::new(),
             confirmed_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
             sync_evidence: SyncEvidence::default(),

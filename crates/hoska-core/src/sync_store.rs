@@ -114,6 +114,17 @@ impl SyncStore for Engine {
         }
     }
 
+    fn set_control_partial(&mut self, topic: Topic, is_partial: bool) {
+        let memory = &mut self.memory;
+        if is_partial {
+            memory.partial_topics.insert(topic);
+        } else if memory.partial_topics.remove(&topic)
+            && memory.groups_awaiting_history.remove(&topic)
+        {
+            memory.groups_with_work.insert(topic);
+        }
+    }
+
     fn read_clock(&mut self) -> SyncTime {
         self.memory.advance_clock()
     }

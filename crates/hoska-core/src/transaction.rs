@@ -37,6 +37,8 @@ pub struct Transaction<'a> {
     pub memory: &'a mut Memory,
     network: &'a Network,
     listed_relays: OnceCell<BTreeSet<RelayId>>,
+    /// The number of the last upload that an earlier transaction has queued.
+    pub previous_upload_number: u64,
     /// How much of a full disk's reserve the transaction may use.
     pub priority: Priority,
     /// Whether a large batch may not fit on the disk.
@@ -60,6 +62,7 @@ impl<'a> Transaction<'a> {
     pub fn new(gate: Batch<'a>, memory: &'a mut Memory, network: &'a Network) -> Self {
         memory.advance_clock();
         Self {
+            previous_upload_number: memory.last_upload_number,
             gate,
             memory,
             network,
@@ -100,6 +103,7 @@ impl<'a> Transaction<'a> {
         self.update_late_marks()?;
         self.send_acknowledgments()?;
         self.schedule_due_rotations()?;
+        self.track_new_log_events()?;
         self.flush_rows()
     }
 
@@ -117,6 +121,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<(), Error> {
         self.save_waiting_operations()?;
         self.finish_exclusion_delivery()?;
+        self.track_delivered_logs()?;
         let confirmation_delay = self.confirm_saved_invitations()?;
         self.flush_rows()?;
         let request_delay = self.gate.get_request_delay()?;

@@ -249,6 +249,11 @@ impl Device {
         self.call(Engine::get_status).await
     }
 
+    /// Lists this device's removals, revocations and resets that are not binding yet, oldest first.
+    async fn list_pending_exclusions(&self) -> Result<Vec<PendingExclusion>, HoskaError> {
+        self.call(Engine::list_pending_exclusions).await
+    }
+
     /// Lists the events and keys that held events wait for.
     #[uniffi::method(default(limit = 1000))]
     async fn list_missing(&self, limit: u32) -> Result<Vec<Missing>, HoskaError> {

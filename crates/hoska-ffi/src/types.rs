@@ -361,6 +361,24 @@ struct Status {
     unsaved_imports: u64,
     saved_imports: u64,
     is_storage_full: bool,
+    #[uniffi(default = 0)]
+    pending_exclusions: u64,
+}
+
+#[uniffi::remote(Enum)]
+enum ExclusionKind {
+    Removal,
+    Revocation,
+    Reset,
+}
+
+#[uniffi::remote(Record)]
+struct PendingExclusion {
+    kind: ExclusionKind,
+    group_id: Option<GroupId>,
+    user_id: UserId,
+    name: String,
+    device_id: Option<DeviceId>,
 }
 
 #[uniffi::remote(Enum)]

@@ -1,7 +1,7 @@
 //! Tells the store when it has caught up with a topic. Sealing also needs [`crate::freshness`].
 //!
 //! One replica may be stale or dishonest, so a class is confirmed by rounds on two disjoint paths
-//! with complete replicas.
+//! with complete replicas. A read quorum syncs a topic for sealing without that, but only partially.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,8 +26,10 @@ pub(super) fn get_fallback_timeout(round_trip: Duration) -> Duration {
 #[derive(Default)]
 pub(super) struct Confirmations {
     confirmed: BTreeSet<(Topic, Class)>,
-    /// The topics with a round of control events. The value is `None` once the topic is synced.
+    /// The topics with a round of control events. The value is `None` once it waits for no further one.
     fallbacks: BTreeMap<Topic, Option<Fallback>>,
+    /// Those of them whose rounds have read a quorum.
+    quorum_topics: BTreeSet<Topic>,
     is_suspended: bool,
 }
 
@@ -50,7 +52,7 @@ impl Confirmations {
     ) {
         if class == Class::Control && is_confirmed {
             self.fallbacks.insert(topic, None);
-            store.set_control_synced(topic, !self.is_suspended);
+            self.report_state(store, topic);
         } else if class == Class::Control {
             let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
             self.fallbacks.entry(topic).or_insert(Some(fallback));
@@ -63,6 +65,13 @@ impl Confirmations {
         }
     }
 
+    /// Records that the rounds of `topic` so far include every binding control event.
+    pub fn record_quorum(&mut self, store: &mut impl SyncStore, topic: Topic) {
+        if self.quorum_topics.insert(topic) {
+            self.report_state(store, topic);
+        }
+    }
+
     /// Applies the fallbacks that are due.
     pub fn advance(
         &mut self,
@@ -70,22 +79,20 @@ impl Confirmations {
         is_downloading: impl Fn(Topic) -> bool,
         now: Time,
     ) {
+        let mut due_topics = Vec::new();
         for (&topic, entry) in &mut self.fallbacks {
             let is_due = |fallback: &mut Fallback| {
                 now >= if is_downloading(topic) { fallback.max_time } else { fallback.time }
             };
-            if entry.take_if(is_due).is_some() {
-                store.set_control_synced(topic, !self.is_suspended);
-            }
+            due_topics.extend(entry.take_if(is_due).map(|_| topic));
         }
+        due_topics.into_iter().for_each(|topic| self.report_state(store, topic));
     }
 
     /// No topic is synced while every connection is silent.
     pub fn set_suspended(&mut self, store: &mut impl SyncStore, is_suspended: bool) {
         if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
-            for (topic, fallback) in &self.fallbacks {
-                store.set_control_synced(*topic, fallback.is_none() && !is_suspended);
-            }
+            self.fallbacks.keys().for_each(|topic| self.report_state(store, *topic));
         }
     }
 
@@ -112,6 +119,14 @@ impl Confirmations {
         self.reset_messages(store, topic);
         self.confirmed.remove(&(topic, Class::Control));
         self.fallbacks.remove(&topic);
-        store.set_control_synced(topic, false);
+        self.quorum_topics.remove(&topic);
+        self.report_state(store, topic);
+    }
+
+    fn report_state(&self, store: &mut impl SyncStore, topic: Topic) {
+        let is_settled = self.fallbacks.get(&topic).is_some_and(Option::is_none);
+        let is_partial = !is_settled && self.quorum_topics.contains(&topic);
+        store.set_control_synced(topic, (is_settled || is_partial) && !self.is_suspended);
+        store.set_control_partial(topic, is_partial);
     }
 }

@@ -36,7 +36,7 @@ const REPLACEMENT_DELAY: Range<Duration> = Duration::from_millis(500)..Duration:
 /// The longest delay of the first standby, without which an edge's omissions go unnoticed.
 const MAX_FIRST_STANDBY_DELAY: Duration = Duration::from_secs(2);
 /// An attempt that takes longer than this, and than half a round trip, is joined by another.
-const ATTEMPT_STAGGER: Duration = Duration::from_millis(500);
+pub(super) const ATTEMPT_STAGGER: Duration = Duration::from_millis(500);
 /// Ends an attempt that nothing has accepted, and a silent connection while another one answers. It
 /// also separates the attempts for a listener, because the whole fleet dials an unreachable relay.
 pub(super) const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
@@ -52,7 +52,7 @@ pub(super) enum Need {
     Urgent,
     /// The edge works, and a connection to any other relay is missing.
     Relaxed,
-    /// The edge or the standby does not reach some relays, which have probably failed.
+    /// The edge or the standby reaches no read quorum. The other replicas have probably failed.
     Listener,
 }
 

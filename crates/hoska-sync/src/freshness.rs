@@ -2,7 +2,7 @@
 //! groups that have something to seal.
 //!
 //! A live stream proves nothing: it can lag by any time, and resume after an outage with old frames.
-//! Only a round shows what was saved before its start. See `journal/bugs/synced-state-survives-a-gap.md`.
+//! Only a round shows what was binding before its start. See `journal/bugs/synced-state-survives-a-gap.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -6,12 +6,14 @@
 
 mod arrivals;
 mod backoff;
+pub mod binding;
 mod client;
 mod confirmations;
 mod connectivity;
 mod dialer;
 mod downloads;
 mod estimator;
+mod evidence;
 mod freshness;
 mod history;
 mod lag;

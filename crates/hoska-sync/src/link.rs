@@ -53,6 +53,8 @@ pub(super) enum Purpose {
     Subscription,
     /// A listener for waiting work, unless its handshake or its first answer is slow.
     Trial,
+    /// A listener at a relay that is reported as unreachable, unless its handshake is slow.
+    Probe,
     /// Single requests, without subscriptions.
     Direct,
 }

@@ -9,13 +9,15 @@ use bytes::Bytes;
 pub use hoska_gate::MissingCursor;
 use hoska_group::{RevocationInbox, UserId, UserLog};
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
-use hoska_wire::frame::Refusal;
+use hoska_wire::frame::{Refusal, StoreId};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
     WrapHint,
 };
 
 use hoska_base::Error;
+
+use crate::binding::BindingStore;
 
 /// The most tombstones of one topic that a device downloads and stores. Beyond them it relies on counts.
 pub const MAX_TOMBSTONE_COUNT: u64 = 1 << 20;
@@ -66,6 +68,8 @@ pub struct Changes {
     pub has_new_uploads: bool,
     /// [`SyncStore::list_unchecked_users`] may return something new.
     pub has_unchecked_grants: bool,
+    /// [`BindingStore::list_unbound_events`] may return something new.
+    pub has_unbound_events: bool,
     /// Topics that gained events from a file or another device. Relays may lack those events.
     pub imported_topics: BTreeSet<Topic>,
     /// Topics that only rounds which start from now on may report as synced or confirmed.
@@ -108,8 +112,8 @@ pub struct Upload {
 pub struct UploadReport {
     /// The uploads.
     pub positions: Vec<UploadPosition>,
-    /// The distinct relays whose receipts verified. Two complete the uploads.
-    pub relays: Vec<RelayId>,
+    /// The relays whose receipts verified, each with the store that it has last named. Two complete the uploads.
+    pub relays: BTreeMap<RelayId, StoreId>,
     /// The latest refusal, which the operations show until they are saved.
     pub refusal: Option<Refusal>,
 }
@@ -138,8 +142,7 @@ pub enum Request {
 /// How the lookup of a user's revocations has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupOutcome {
-    /// Two complete replicas have answered, over paths without a common relay, and no replica is
-    /// unreachable.
+    /// Two paths without a common relay have each answered with a read quorum.
     Complete,
     /// The reachable relays cannot provide that.
     Partial,
@@ -152,7 +155,7 @@ pub enum LookupOutcome {
 pub type LookupOutcomes = BTreeMap<UserId, LookupOutcome>;
 
 /// A device's events, as the sync protocol sees them.
-pub trait SyncStore {
+pub trait SyncStore: BindingStore {
     /// Returns the relay directory and the credential.
     fn get_network(&self) -> &Network;
 
@@ -210,6 +213,10 @@ pub trait SyncStore {
     /// when the engine opens.
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool);
 
+    /// Records whether only a read quorum has synced the topic, so that further rounds may still find
+    /// control events that are saved and not binding. Reviews wait for those.
+    fn set_control_partial(&mut self, topic: Topic, is_partial: bool);
+
     /// Reads a strictly increasing clock that includes suspensions. It does no I/O.
     fn read_clock(&mut self) -> SyncTime;
 
@@ -220,7 +227,7 @@ pub trait SyncStore {
     /// Makes only a real suspension change [`Self::get_resume_time`], for [`MAX_SYNC_AGE`].
     fn monitor_suspensions(&self);
 
-    /// Records that the device has the topic's control events that were saved before `time`. Drafts
+    /// Records that the device has the topic's control events that were binding before `time`. Drafts
     /// are sealed only while their group and the inbox are followed, and the times of both are at
     /// most [`MAX_SYNC_AGE`] old.
     fn set_sync_time(&mut self, topic: Topic, time: Option<SyncTime>);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EventId, GroupId, Sequence};
+use super::{DeviceId, EventId, GroupId, Sequence, UserId};
 
 /// Counts of events by state, and of outstanding work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,39 @@ pub struct Status {
     pub saved_imports: u64,
     /// Whether the device takes only control and urgent events, for lack of disk space.
     pub is_storage_full: bool,
+    /// This device's removals, revocations and resets that are not binding yet.
+    #[serde(default)]
+    pub pending_exclusions: u64,
+}
+
+/// What an exclusion ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ExclusionKind {
+    /// Another user's membership in one group.
+    Removal,
+    /// One of the user's devices.
+    Revocation,
+    /// All of the user's devices but those that are kept.
+    Reset,
+}
+
+/// An exclusion by this device that too few relays have confirmed to make it binding. This device
+/// obeys it already, but other members may still seal messages for its target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PendingExclusion {
+    /// What it ends.
+    pub kind: ExclusionKind,
+    /// The group of a removal.
+    pub group_id: Option<GroupId>,
+    /// The removed user, or the own user for a revocation or reset.
+    pub user_id: UserId,
+    /// That user's name.
+    pub name: String,
+    /// The device of a revocation.
+    pub device_id: Option<DeviceId>,
 }
 
 /// Why held events wait.

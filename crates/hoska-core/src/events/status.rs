@@ -55,6 +55,10 @@ impl Engine {
             carried: forwarded_counts.values().sum(),
             unsaved_imports,
             saved_imports,
+            pending_exclusions: (self
+                .connection
+                .prepare_cached("SELECT count(*) FROM pending_exclusions")?)
+            .query_row([], |row| row.get(0))?,
             is_storage_full: self.reserve.is_full(&self.connection)?,
         })
     }

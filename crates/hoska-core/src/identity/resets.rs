@@ -62,7 +62,7 @@ impl Transaction<'_> {
         let row = (device.0, self.memory.environment.get_unix_seconds());
         self.gate.execute("REPLACE INTO own_revocations VALUES (?, ?, 0)", row)?;
         self.memory.changes.has_unchecked_grants = true;
-        Ok(())
+        self.track_log_binding(Some(device))
     }
 
     /// Revokes again, once, each device that a reset keeps although this device has revoked it since.
@@ -78,8 +78,12 @@ impl Transaction<'_> {
                 self.gate.execute("DELETE FROM own_revocations WHERE device = ?", [device])?;
                 let signer = LogSigner::Device(&signer.secrets);
                 // It fails if this device is not live either, or if the log is full.
-                has_changed |= (!is_checked || unix_seconds > log.generation())
-                    && log.revoke_device(signer, DeviceId(device)).is_ok();
+                if (!is_checked || unix_seconds > log.generation())
+                    && log.revoke_device(signer, DeviceId(device)).is_ok()
+                {
+                    self.track_log_binding(Some(DeviceId(device)))?;
+                    has_changed = true;
+                }
             }
         }
         if has_changed { self.publish_exclusion(log) } else { Ok(()) }
@@ -191,6 +195,7 @@ impl Transaction<'_> {
             .max(known.map_or(0, |known| known.compute_next_generation()));
         log.reset(recovery_key, kept, generation)
             .map_err(|error| Error::from_argument("recovery_key", error))?;
+        self.track_log_binding(None)?;
         self.publish_exclusion(log)
     }
 

@@ -309,7 +309,9 @@ impl Transaction<'_> {
 
     pub(crate) fn seal_removal(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
         self.rotate_before_membership_event(topic)?;
+        let name = self.get_member_name(topic, user)?;
         self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
+        self.track_removal_binding(topic, user, &name)?;
         self.record_own_removal_for_recovery(topic)?;
         self.record_exclusion_time(topic, user)?;
         self.start_local_review(topic)

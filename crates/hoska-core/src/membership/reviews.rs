@@ -101,6 +101,10 @@ impl Transaction<'_> {
             return self.end_review(topic);
         }
         let progress = self.memory.get_sync_progress(topic);
+        if progress == SyncProgress::Control && self.memory.partial_topics.contains(&topic) {
+            self.memory.groups_awaiting_history.insert(topic);
+            return Ok(());
+        }
         if progress > SyncProgress::FilesOnly {
             self.release_imports(topic)?;
         }

@@ -1,14 +1,16 @@
 //! Decides when an operation is saved. See `journal/bugs/file-is-saved-on-no-two-relays.md`.
 //!
 //! The same two relays of the current directory must have signed for its message and for every
-//! chunk. The device's control events and invitations of the group must be saved too, because a
+//! chunk, each from one store, because a replaced disk lacks the earlier ones. The device's control events and invitations of the group must be saved too, because a
 //! recipient finds the message only through them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use const_format::formatcp;
+use hoska_store::decode;
 use hoska_wire::expiry::Tombstone;
+use hoska_wire::frame::StoreId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, RelayId, Topic, codec};
 
@@ -20,8 +22,12 @@ use hoska_sync::store::UploadPosition;
 /// Far below the shortest retention period.
 const MAX_RECEIPT_AGE_SECONDS: u64 = 24 * 3600;
 
-/// The uploads of an operation, each with the relays that have signed for it.
-type Receipts = Vec<(UploadPosition, BTreeSet<RelayId>)>;
+/// The relays that have signed for an upload, each with the store that it has last named. The receipts
+/// of earlier releases name none.
+pub type Signers = BTreeMap<RelayId, Option<StoreId>>;
+
+/// The uploads of an operation.
+type Receipts = Vec<(UploadPosition, Signers)>;
 
 /// The value of `uploads.required_by` for a link, which every group requires. Release 0.2.0 wrote
 /// lower values. All of them sort below every group ID, which is a hash.
@@ -37,7 +43,7 @@ impl Transaction<'_> {
     pub fn update_saved_state(
         &mut self,
         operation: i64,
-        latest_signers: BTreeSet<RelayId>,
+        latest_signers: Signers,
     ) -> Result<(), Error> {
         let query = "SELECT topic FROM operations WHERE position = ?1 AND NOT EXISTS
                      (SELECT 1 FROM uploads WHERE operation = ?1 AND has_receipts = 0)";
@@ -47,8 +53,11 @@ impl Transaction<'_> {
             return Ok(());
         }
         let receipts = self.list_receipts(operation)?;
-        let signers = receipts.iter().map(|(_, relays)| relays.clone());
-        let relays = signers.reduce(|left, right| &left & &right).unwrap_or_default();
+        let signers = receipts.first().into_iter().flat_map(|(_, signers)| signers);
+        let has_all_events = |&(relay, store_id): &(&RelayId, &Option<StoreId>)| {
+            count_signed_uploads(&receipts, relay, store_id) == receipts.len()
+        };
+        let relays = BTreeSet::from_iter(signers.filter(has_all_events).map(|(relay, _)| *relay));
         if relays.len() < SAVED_RECEIPT_COUNT {
             return self.repeat_missing_uploads(&receipts, latest_signers);
         }
@@ -77,7 +86,7 @@ impl Transaction<'_> {
                 "SELECT position FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state = {SEALED}"
             );
             for operation in self.gate.query_all(query, [topic.0], |row| row.get(0))? {
-                self.update_saved_state(operation, BTreeSet::new())?;
+                self.update_saved_state(operation, Signers::new())?;
             }
         }
         Ok(())
@@ -98,12 +107,10 @@ impl Transaction<'_> {
 
     /// Discards the receipts of `relay` for `ids`, and repeats the uploads that then have too few.
     pub fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
-        let query = "SELECT position, relays FROM uploads WHERE id = ? AND has_receipts";
+        let query = "SELECT position FROM uploads WHERE id = ? AND has_receipts";
         for id in ids {
-            let rows: Vec<(UploadPosition, Option<Vec<u8>>)> =
-                self.gate.query_all(query, [id.0], |row| row.try_into())?;
-            for (position, relays) in rows {
-                let mut relays = self.decode_receipts(relays.as_deref())?;
+            for position in self.gate.query_all(query, [id.0], |row| row.get(0))? {
+                let mut relays = BTreeSet::from_iter(self.load_signers(position)?.into_keys());
                 if relays.remove(&relay) && relays.len() < SAVED_RECEIPT_COUNT {
                     self.discard_receipts(position)?;
                 } else {
@@ -153,13 +160,21 @@ impl Transaction<'_> {
     }
 
     fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {
-        let query = "SELECT position, relays FROM uploads WHERE operation = ? ORDER BY position";
-        let rows: Vec<(_, Option<Vec<u8>>)> =
-            self.gate.query_all(query, [operation], |row| row.try_into())?;
-        let decode_row = |(position, relays): (_, Option<Vec<u8>>)| {
-            Ok((position, self.decode_receipts(relays.as_deref())?))
-        };
-        rows.into_iter().map(decode_row).collect()
+        let query = "SELECT position FROM uploads WHERE operation = ? ORDER BY position";
+        let positions = self.gate.query_all(query, [operation], |row| row.get(0))?;
+        positions.into_iter().map(|position| Ok((position, self.load_signers(position)?))).collect()
+    }
+
+    /// Returns the relays of the current directory that have signed for the upload at `position`.
+    pub fn load_signers(&self, position: UploadPosition) -> Result<Signers, Error> {
+        let query = "SELECT relays, store_ids FROM uploads WHERE position = ?";
+        let row = self.gate.query_optional(query, [position], |row| row.try_into())?;
+        let (relays, store_ids): (Option<Vec<u8>>, Option<Vec<u8>>) = row.unwrap_or_default();
+        let relays: BTreeSet<RelayId> =
+            relays.as_deref().map(decode).transpose()?.unwrap_or_default();
+        let store_ids: Signers = store_ids.as_deref().map(decode).transpose()?.unwrap_or_default();
+        let relays = relays.intersection(self.get_listed_relays());
+        Ok(relays.map(|relay| (*relay, store_ids.get(relay).copied().flatten())).collect())
     }
 
     /// The relays that have signed last are the likeliest to take the rest. Without two of them,
@@ -167,19 +182,23 @@ impl Transaction<'_> {
     fn repeat_missing_uploads(
         &mut self,
         receipts: &Receipts,
-        latest_signers: BTreeSet<RelayId>,
+        latest_signers: Signers,
     ) -> Result<(), Error> {
         let mut targets = Vec::from_iter(latest_signers);
-        targets.sort_by_cached_key(|target| {
-            Reverse(receipts.iter().filter(|(_, relays)| relays.contains(target)).count())
+        targets.sort_by_cached_key(|(relay, store_id)| {
+            Reverse(count_signed_uploads(receipts, relay, store_id))
         });
         targets.truncate(SAVED_RECEIPT_COUNT);
-        for (position, relays) in receipts {
-            if targets.iter().filter(|target| relays.contains(target)).count() < SAVED_RECEIPT_COUNT
-            {
+        for (position, signers) in receipts {
+            let has_signed = |(relay, store_id): &&(_, _)| signers.get(relay) == Some(store_id);
+            if targets.iter().filter(has_signed).count() < SAVED_RECEIPT_COUNT {
                 self.repeat_upload(*position)?;
             }
         }
         Ok(())
     }
+}
+
+fn count_signed_uploads(receipts: &Receipts, relay: &RelayId, store_id: &Option<StoreId>) -> usize {
+    receipts.iter().filter(|(_, signers)| signers.get(relay) == Some(store_id)).count()
 }

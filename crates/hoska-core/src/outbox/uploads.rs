@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use hoska_group::{Content, rebuild_wraps};
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
-use hoska_wire::{Class, Envelope, EventId, RelayId, Seal, Topic, codec};
+use hoska_wire::{Class, Envelope, EventId, Seal, Topic, codec};
 
 use crate::events::damage::parse_intact;
+use crate::outbox::saving::Signers;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::OperationId;
-use hoska_store::decode;
 use hoska_sync::store::{FIRST_DEMOTED_POSITION, Upload, UploadPosition, UploadReport};
 
 /// A position has the class above this many bits, so that each class is one range of the table.
@@ -112,6 +112,14 @@ impl Transaction<'_> {
         if envelope.is_pruned() { Ok(()) } else { self.insert_upload(envelope, false, None, None) }
     }
 
+    /// Lists the own control events that this transaction has queued, except demoted notices.
+    pub fn list_new_control_uploads(&self) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM uploads WHERE position > ? AND position < ? AND is_own";
+        let after = get_first_position(Class::Control) | self.previous_upload_number;
+        let parameters = (after, FIRST_DEMOTED_POSITION);
+        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))?)
+    }
+
     pub fn is_upload_queued(&self, id: EventId) -> Result<bool, Error> {
         Ok(self.gate.has_row("SELECT 1 FROM uploads WHERE id = ?", [id.0])?)
     }
@@ -174,29 +182,33 @@ impl Transaction<'_> {
             _ => drop(self.memory.blocking_uploads.remove(&position)),
         }
         let refusal = report.refusal.as_ref().map(ToString::to_string);
-        let query = "SELECT operation, relays FROM uploads WHERE position = ?";
-        let row: Option<(Option<i64>, Option<Vec<u8>>)> =
-            self.gate.query_optional(query, [position], |row| row.try_into())?;
-        let Some((operation, stored_relays)) = row else { return Ok(()) };
-        let mut reported_relays = BTreeSet::from_iter(report.relays.iter().copied());
-        let has_publisher_finished = reported_relays.len() >= SAVED_RECEIPT_COUNT;
-        reported_relays.retain(|relay| self.get_listed_relays().contains(relay));
-        let relays = &self.decode_receipts(stored_relays.as_deref())? | &reported_relays;
+        let query = "SELECT operation FROM uploads WHERE position = ?";
+        let row: Option<Option<i64>> =
+            self.gate.query_optional(query, [position], |row| row.get(0))?;
+        let Some(operation) = row else { return Ok(()) };
+        let has_publisher_finished = report.relays.len() >= SAVED_RECEIPT_COUNT;
+        let listed = report.relays.iter().filter(|(id, _)| self.get_listed_relays().contains(id));
+        let reported_signers =
+            Signers::from_iter(listed.map(|(id, store_id)| (*id, Some(*store_id))));
+        let mut signers = self.load_signers(position)?;
+        signers.extend(&reported_signers);
+        let relays = BTreeSet::from_iter(signers.keys());
         let has_receipts = relays.len() >= SAVED_RECEIPT_COUNT;
         if has_receipts && operation.is_none() {
             self.gate.execute("DELETE FROM uploads WHERE position = ?", [position])?;
             return Ok(());
         }
         self.gate.execute(
-            "UPDATE uploads SET relays = ?2, has_receipts = ?3,
+            "UPDATE uploads SET relays = ?2, has_receipts = ?3, store_ids = ?6,
              receipt_seconds = ifnull(receipt_seconds, iif(?4, ?5, NULL))
-             WHERE position = ?1 AND (relays, has_receipts) IS NOT (?2, ?3)",
+             WHERE position = ?1 AND (relays, has_receipts, store_ids) IS NOT (?2, ?3, ?6)",
             (
                 position,
                 codec::encode(&relays),
                 has_receipts,
-                relays == reported_relays,
+                signers == reported_signers,
                 self.memory.environment.get_unix_seconds(),
+                codec::encode(&signers),
             ),
         )?;
         if let Some(operation) = operation {
@@ -211,19 +223,13 @@ impl Transaction<'_> {
         }
         match operation {
             Some(operation) if has_receipts => {
-                let is_pair = reported_relays.len() >= SAVED_RECEIPT_COUNT;
-                self.update_saved_state(operation, if is_pair { reported_relays } else { relays })
+                let is_pair = reported_signers.len() >= SAVED_RECEIPT_COUNT;
+                self.update_saved_state(operation, if is_pair { reported_signers } else { signers })
             }
             // The publisher has counted the receipt of a relay that has left the directory since.
             _ if has_publisher_finished => self.repeat_upload(position),
             _ => Ok(()),
         }
-    }
-
-    /// Returns the relays of the current directory among the stored `receipts` of an upload.
-    pub fn decode_receipts(&self, receipts: Option<&[u8]>) -> Result<BTreeSet<RelayId>, Error> {
-        let relays: BTreeSet<RelayId> = receipts.map(decode).transpose()?.unwrap_or_default();
-        Ok(&relays & self.get_listed_relays())
     }
 
     /// Moves an upload to the end of its class, so that it is published again. It keeps its receipts.

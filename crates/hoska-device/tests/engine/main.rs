@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod administration;
+mod binding;
 mod compositions;
 mod deletion;
 mod device_labels;

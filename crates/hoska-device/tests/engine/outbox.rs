@@ -2,9 +2,8 @@ use hoska_device::model::*;
 use hoska_device::sync::store::{SyncStore, UploadReport};
 use hoska_wire::Class;
 use hoska_wire::frame::Refusal;
-use hoska_wire::signature::PublicKey;
 
-use crate::saving::{report_receipts, set_relays};
+use crate::saving::{build_signers, report_receipts, set_relays};
 use crate::support::{Peer, build_message};
 
 #[test]
@@ -77,7 +76,7 @@ fn operation_is_saved_by_two_distinct_relays_across_a_restart() {
         let positions = vec![peer.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];
         peer.record_uploads(&[UploadReport {
             positions,
-            relays: vec![PublicKey([relay; 32])],
+            relays: build_signers(&[relay], 0),
             refusal,
         }])
         .unwrap();
@@ -105,7 +104,11 @@ fn overload_shows_on_every_send_of_its_class_until_a_receipt_and_full_holders_on
         groups.iter().for_each(|&group| alice.mark_synced(group));
         let refused_id = alice.queue_draft(groups[0], build_message("refused"));
         let positions = vec![alice.list_uploads(Class::Message, 0, 10, 1).unwrap()[0].position];
-        let report = UploadReport { positions, relays: Vec::new(), refusal: Some(refusal.clone()) };
+        let report = UploadReport {
+            positions,
+            relays: build_signers(&[], 0),
+            refusal: Some(refusal.clone()),
+        };
         alice.record_uploads(std::slice::from_ref(&report)).unwrap();
 
         let waiting_id = alice.queue_draft(groups[1], build_message("waiting"));
@@ -118,7 +121,7 @@ fn overload_shows_on_every_send_of_its_class_until_a_receipt_and_full_holders_on
         let operation = alice.get_operation(urgent_id).unwrap();
         assert_eq!((operation.state, operation.error), (OperationState::Sealed, None));
 
-        let relays = vec![PublicKey([1; 32])];
+        let relays = build_signers(&[1], 0);
         alice.record_uploads(&[UploadReport { relays, refusal: None, ..report }]).unwrap();
         assert_eq!(alice.get_operation(waiting_id).unwrap().error, None);
     }

@@ -1,10 +1,13 @@
 //! When receipts make an operation saved.
 
+use std::collections::BTreeMap;
+
 use hoska_device::DeletionCursor;
 use hoska_device::model::*;
 use hoska_device::sync::store::{SyncStore, Upload, UploadReport};
 use hoska_group::{Notice, open_notice};
 use hoska_wire::expiry::Tombstone;
+use hoska_wire::frame::StoreId;
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{Class, Directory, Network, RelayEntry};
 
@@ -29,9 +32,22 @@ pub fn set_relays(peer: &mut Peer, numbers: &[u8]) {
 
 /// Reports the receipts of `relays` for the first `max_count` uploads of `class`, and returns their number.
 pub fn report_receipts(peer: &mut Peer, class: Class, max_count: usize, relays: &[u8]) -> usize {
+    report_signers(peer, class, max_count, build_signers(relays, 0))
+}
+
+/// Returns the relays whose keys are filled with `numbers`, each with its store of `generation`.
+pub fn build_signers(numbers: &[u8], generation: u8) -> BTreeMap<RelayId, StoreId> {
+    numbers.iter().map(|&number| (PublicKey([number; 32]), StoreId([generation; 8]))).collect()
+}
+
+fn report_signers(
+    peer: &mut Peer,
+    class: Class,
+    max_count: usize,
+    relays: BTreeMap<RelayId, StoreId>,
+) -> usize {
     let uploads = peer.list_uploads(class, 0, max_count, usize::MAX).unwrap();
     let positions = uploads.iter().map(|upload| upload.position).collect();
-    let relays = relays.iter().map(|&number| PublicKey([number; 32])).collect();
     peer.record_uploads(&[UploadReport { positions, relays, refusal: None }]).unwrap();
     uploads.len()
 }
@@ -73,6 +89,34 @@ fn file_is_saved_only_when_the_same_two_relays_have_all_its_events() {
     assert_eq!(report_receipts(&mut alice, Class::Bulk, 100, &[1, 3]), 1);
     assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 3]));
     assert_eq!(alice.get_status().unwrap().unsaved, 0);
+}
+
+#[test]
+fn receipts_from_a_replaced_disk_do_not_add_up_with_those_of_its_successor() {
+    let (mut alice, group) = create_sender();
+    let id = send_file(&mut alice, group);
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    report_receipts(&mut alice, Class::Bulk, 3, &[1, 2]);
+    let mut alice = alice.restart("both disks are lost");
+    let report_new_stores =
+        |peer: &mut Peer, class| report_signers(peer, class, 100, build_signers(&[1, 2], 1));
+    assert_eq!(report_new_stores(&mut alice, Class::Bulk), 1);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Sealed, vec![]));
+
+    assert_eq!(report_new_stores(&mut alice, Class::Bulk), 3);
+    assert_eq!(report_new_stores(&mut alice, Class::Message), 1);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
+}
+
+#[test]
+fn relay_whose_disk_is_replaced_costs_no_upload_while_two_others_have_the_file() {
+    let (mut alice, group) = create_sender();
+    let id = send_file(&mut alice, group);
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2, 3]);
+    report_receipts(&mut alice, Class::Bulk, 2, &[1, 2, 3]);
+    let signers = build_signers(&[1], 1).into_iter().chain(build_signers(&[2, 3], 0)).collect();
+    report_signers(&mut alice, Class::Bulk, 2, signers);
+    assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![2, 3]));
 }
 
 #[test]
@@ -144,7 +188,7 @@ fn link_is_saved_before_a_later_message() {
     assert_eq!(laptop.get_user_id(), alice.get_user_id());
 
     let positions = others.iter().map(|upload| upload.position).collect();
-    let relays = [1, 2].map(|number| PublicKey([number; 32])).into();
+    let relays = build_signers(&[1, 2], 0);
     alice.record_uploads(&[UploadReport { positions, relays, refusal: None }]).unwrap();
     report_receipts(&mut alice, Class::Message, 100, &[1, 2]);
     assert_eq!(alice.get_operation(id).unwrap().state, OperationState::Sealed);

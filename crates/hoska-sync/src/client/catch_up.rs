@@ -64,17 +64,20 @@ impl Client {
         now: Time,
     ) -> Result<(), Error> {
         match report {
-            Report::Finished { topic, class, path, confirmation_time } => {
+            Report::Finished { topic, class, path, quorum_time, is_complete } => {
                 if let Some(link) = self.links.get(path.connection)
                     && self.subscriptions.is_subscribed(topic)
                 {
                     let timeout = get_fallback_timeout(link.get_bounded_round_trip());
-                    let (key, is_confirmed) = ((topic, class), confirmation_time.is_some());
-                    self.confirmations.record_round(store, key, is_confirmed, timeout, now);
+                    let key = (topic, class);
+                    self.confirmations.record_round(store, key, is_complete, timeout, now);
                     if class == Class::Control {
                         let (key, timeout) =
                             ((topic, path), timeout + self.estimate_subscription_time(now));
-                        self.freshness.record_round(store, key, confirmation_time, timeout, now);
+                        if quorum_time.is_some() {
+                            self.confirmations.record_quorum(store, topic);
+                        }
+                        self.freshness.record_round(store, key, quorum_time, timeout, now);
                         self.reconciler.verify_chunk_receipts(store, topic, path)?;
                     }
                 }

@@ -1,11 +1,11 @@
 //! Dispatches the frames of relays. Nothing here touches the store.
 
 use hoska_wire::Class;
-use hoska_wire::coverage::Completeness;
 use hoska_wire::fragment::MAX_INLINE_LENGTH;
 use hoska_wire::frame::{MAX_BROADCAST_LENGTH, RelayFrame};
 
 use super::Client;
+use crate::evidence::Evidence;
 use crate::reconciler::Response;
 use crate::{ConnectionId, Time};
 
@@ -32,7 +32,10 @@ impl Client {
     }
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
-        let Some(frame) = self.lookups.filter_frame(connection, frame, now) else { return };
+        let Some(frame) = self.lookups.filter_frame(connection, frame, self.links.directory(), now)
+        else {
+            return;
+        };
         match (frame, self.sessions.get_mut(&connection)) {
             (RelayFrame::Welcome, _) => self.links.handle_welcome(connection, now),
             (RelayFrame::SubscriptionLimit(limit), _) => {
@@ -59,6 +62,8 @@ impl Client {
             }
             (RelayFrame::Receipt { request_id, receipt }, _) => {
                 let key = (connection, request_id);
+                let envelopes = self.publisher.find_envelopes(key);
+                self.bindings.record_receipt(key, envelopes, receipt, self.links.directory());
                 // The other connections must name the device's own events too.
                 let delivered = self.publisher.handle_receipt(key, receipt, &self.links, now);
                 self.record_arrivals(connection, &delivered, true, now);
@@ -78,7 +83,7 @@ impl Client {
                 let (key, response) = (
                     (connection, request_id),
                     Response {
-                        is_complete: coverage.completeness == Completeness::Complete,
+                        evidence: Evidence::evaluate(coverage, self.links.directory()),
                         retention_watermark,
                         answer,
                     },

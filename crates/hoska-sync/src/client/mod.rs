@@ -24,6 +24,7 @@ use self::gateway::Gateway;
 use self::sealing::Outage;
 use crate::arrivals::RefusedDownloads;
 use crate::backoff::{Backoff, RecentCount};
+use crate::binding::Bindings;
 use crate::confirmations::Confirmations;
 use crate::downloads::Downloads;
 use crate::freshness::Freshness;
@@ -66,6 +67,7 @@ pub struct Client {
     /// Until when at most the edge only announces events, and only control events are downloaded.
     pause_end_time: Option<Time>,
     publisher: Publisher,
+    bindings: Bindings,
     downloads: Downloads,
     streams: Streams,
     history: History,
@@ -112,6 +114,7 @@ impl Client {
             outage: None,
             pause_end_time: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
+            bindings: Bindings::new(StdRng::seed_from_u64(seed.swap_bytes() ^ 1)),
             downloads: Downloads::new(),
             streams: Streams::default(),
             history: History::new(StdRng::seed_from_u64(!seed)),
@@ -221,6 +224,7 @@ impl Client {
             self.request_time,
             self.refused_downloads.get_deadline(),
             self.lookups.get_deadline(now),
+            self.bindings.get_deadline(),
             self.subscription_limit.get_deadline(),
             self.links.edge().and(self.history.get_deadline()),
         ];
@@ -305,7 +309,9 @@ impl Client {
         self.advance_catch_up(store, now)?;
         self.advance_lookups(store, now)?;
         // Finishing a carried topic or expiring orphans may have changed the topics again.
-        self.follow_changes(store, now)
+        self.follow_changes(store, now)?;
+        let topology = (self.links.directory(), self.reconciler.routes());
+        self.bindings.advance(store, &mut self.publisher, topology, now)
     }
 
     /// A full store still takes control and urgent events, so only the messages are downloaded again.

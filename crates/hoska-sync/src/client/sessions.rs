@@ -24,6 +24,9 @@ impl Client {
         if changes.has_unchecked_grants {
             self.lookups.notice_unchecked_grants();
         }
+        if changes.has_unbound_events {
+            self.bindings.notice_unbound_events();
+        }
         if changes.has_new_uploads {
             self.publisher.notice_new_uploads();
         }

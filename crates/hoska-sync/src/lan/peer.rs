@@ -17,6 +17,7 @@ use super::responder::answer_query;
 use super::routes::MAX_ROUTE_COUNT;
 use super::{MAX_HOP_COUNT, PeerIdentity};
 use crate::arrivals::RefusedDownloads;
+use crate::evidence::Evidence;
 use crate::freshness::read_min_start_time;
 use crate::path::{Path, Route};
 use crate::reconciler::{QuerySink, Reconciler, Report, Response};
@@ -290,7 +291,8 @@ impl Peer {
                 self.queries.push_back((request_id, topic, query));
             }
             PeerFrame::Answer { request_id, answer: Some(answer) } => {
-                let response = Response { is_complete: true, retention_watermark: 0, answer };
+                let response =
+                    Response { evidence: Evidence::FULL, retention_watermark: 0, answer };
                 self.reconciler.handle_answer(
                     (CONNECTION, request_id),
                     response,
@@ -387,10 +389,10 @@ impl Peer {
             }
         }
         for report in reports {
-            if let Report::Finished { topic, class: Class::Control, confirmation_time, .. } = report
+            if let Report::Finished { topic, class: Class::Control, quorum_time, .. } = report
                 && self.downloaded.iter().any(|interest| interest.topic == topic)
             {
-                self.synced_topics.extend(confirmation_time.map(|time| (topic, time)));
+                self.synced_topics.extend(quorum_time.map(|time| (topic, time)));
             }
         }
         self.refresh_awaited_topics(store, now);

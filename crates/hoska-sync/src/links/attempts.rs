@@ -43,6 +43,7 @@ impl Links {
     pub fn restart_attempts(&mut self) {
         self.list_attempts(Phase::Connecting).into_iter().for_each(|id| self.remove_link(id));
         self.dialer.forget_failures();
+        self.unreachable.restart_probes();
     }
 
     /// Abandons a trial that is late, or else the other attempts to the same relay. Once enough are
@@ -73,6 +74,10 @@ impl Links {
         match purpose {
             Purpose::Direct => return,
             Purpose::Trial => return self.send_trial_query(connection, now),
+            Purpose::Probe => {
+                self.unreachable.restart_probes();
+                return self.assign_role(connection, now);
+            }
             Purpose::Subscription => self.dialer.record_handshake(round_trip, now),
         }
         // An attempt that a much later one has overtaken has probably reached no relay.
@@ -173,6 +178,7 @@ impl Links {
         // After a change of address, a new connection reaches a relay where the old one is silent.
         // When a link returns, a new attempt is answered before the kernel repeats an old one.
         let is_replaceable = |link: &Link| match link.phase {
+            _ if link.purpose == Purpose::Probe => true,
             Phase::Connecting => !has_edge,
             Phase::Accepted => false,
             _ => !link.is_responsive(now),
@@ -182,9 +188,14 @@ impl Links {
                 && (!entry.is_draining || !has_edge)
                 && (need != Need::Listener || self.needs_listener(&entry.id, now))
         };
-        // Other relays go first, because a stalled connection loses what it has in flight.
-        let is_last_resort =
-            |entry: &RelayEntry| entry.is_draining || iter_links(entry.id).next().is_some();
+        // Other relays go first, because a stalled connection loses what it has in flight, and a
+        // handshake with a failed relay delays the next attempt.
+        let is_last_resort = |entry: &RelayEntry| {
+            entry.is_draining
+                || iter_links(entry.id).next().is_some()
+                || (!self.unreachable.lacks_quorum
+                    && self.iter_reported_relays().any(|id| *id == entry.id))
+        };
         let queued_count = self.list_attempts(Phase::Accepted).len();
         self.dialer.select_relay(need, queued_count, is_usable, is_last_resort, now)
     }
@@ -194,9 +205,8 @@ impl Links {
             let has_edge = self.is_healthy(self.edge(), now) && !self.is_partitioned(self.edge());
             return Some(if has_edge { Need::Relaxed } else { Need::Urgent });
         }
-        let has_reports = self.iter_reported_relays().next().is_some();
         let mut relays = self.directory.relays.iter();
-        (has_reports && relays.any(|entry| self.needs_listener(&entry.id, now)))
+        (self.unreachable.lacks_quorum && relays.any(|entry| self.needs_listener(&entry.id, now)))
             .then_some(Need::Listener)
     }
 

@@ -5,7 +5,6 @@
 //! slow, throttled or dishonest. A trial then tests another relay. If its handshake or its answer
 //! is delayed, the queue is on the device's own link or at all relays, and a further connection would only add to it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_wire::query::Query;
@@ -14,7 +13,7 @@ use hoska_wire::{RelayEntry, RelayId, Topic, WrapHint};
 use super::{LINGER_TIMEOUT, Links, MAIN_CONNECTION_COUNT};
 use crate::backoff::RecentCount;
 use crate::dialer::Need;
-use crate::link::{MIN_SLACK, MIN_TIMEOUT, Phase, Purpose};
+use crate::link::{MIN_SLACK, MIN_TIMEOUT, Purpose};
 use crate::path::Path;
 use crate::reconciler::QuerySink;
 use crate::{ConnectionId, Time};
@@ -27,10 +26,6 @@ const MAX_TRIAL_LISTENER_COUNT: usize = 2;
 /// busy relays. A trial that does not help therefore costs a small share of the backlog's time.
 const HANDSHAKE_WAIT_RATIO: u32 = 4;
 
-/// A primary replica that no connection reaches has usually failed, and is dialed only if that
-/// lasts.
-const FAILED_PRIMARY_DELAY: Duration = Duration::from_secs(3);
-
 /// The reasons for listeners that do not follow from the connections alone.
 pub(super) struct Demand {
     /// Since when work has been waiting without a new listener, and when it last did.
@@ -38,23 +33,11 @@ pub(super) struct Demand {
     is_work_waiting: bool,
     /// Each doubles the wait for the next.
     trials: RecentCount,
-    /// The primary replicas that at most one connection reaches. If the edge or the standby is a
-    /// dishonest primary replica of the same topic, it withholds their events from the device and
-    /// from the third primary replica.
-    cut_primaries: BTreeSet<RelayId>,
-    /// `None` while the connections reach every relay.
-    pub cut_primaries_update_time: Option<Time>,
 }
 
 impl Demand {
     pub fn new() -> Self {
-        Self {
-            wait_period: None,
-            is_work_waiting: false,
-            trials: RecentCount::new(LINGER_TIMEOUT),
-            cut_primaries: BTreeSet::new(),
-            cut_primaries_update_time: None,
-        }
+        Self { wait_period: None, is_work_waiting: false, trials: RecentCount::new(LINGER_TIMEOUT) }
     }
 
     /// A pause below [`MIN_TIMEOUT`], such as between two rounds, does not end a wait.
@@ -87,27 +70,7 @@ impl Links {
         // Live events that queue at a slow edge are known to no request if the standby omits them.
         let is_receiving = self.iter_subscribed().next().is_some_and(|(_, edge)| edge.is_receiving);
         self.demand.record_work(is_work_waiting || is_receiving, now);
-        let relays = BTreeSet::from_iter(self.iter_reported_relays().copied());
-        // Connections report a failed relay closer together than the shorter delay.
-        let is_reached = relays.iter().any(|relay| self.is_reached(relay, now));
-        let next_time = now + if is_reached { MIN_TIMEOUT } else { FAILED_PRIMARY_DELAY };
-        let update_time = self.demand.cut_primaries_update_time.get_or_insert(next_time);
-        *update_time = next_time.min(*update_time);
-        if relays.is_empty() {
-            (self.demand.cut_primaries, self.demand.cut_primaries_update_time) = (relays, None);
-        } else if now >= *update_time {
-            let is_connected = |primary: &RelayId| {
-                self.iter_subscribed()
-                    .take(MAIN_CONNECTION_COUNT)
-                    .any(|(_, link)| link.relay == *primary)
-            };
-            let primaries = topics.map(|topic| self.list_primaries(topic));
-            let primaries =
-                primaries.filter(|primaries| primaries.iter().any(is_connected)).flatten();
-            self.demand.cut_primaries =
-                primaries.filter(|primary| relays.contains(primary)).collect();
-            self.demand.cut_primaries_update_time = Some(next_time);
-        }
+        self.update_unreachable_relays(topics, now);
     }
 
     /// Returns the relay for the next trial, and its time.
@@ -155,9 +118,7 @@ impl Links {
 
     /// Returns whether `relay` may have events that fewer than two connections would hear of.
     pub(super) fn needs_listener(&self, relay: &RelayId, now: Time) -> bool {
-        (self.demand.cut_primaries.contains(relay)
-            || self.is_partitioned(self.edge())
-            || self.is_partitioned(self.standby()))
+        self.unreachable.contains(relay)
             && self.iter_listeners().count() < MAX_LISTENER_COUNT
             && self.iter_subscribed().all(|(_, link)| link.relay != *relay)
             && self.lacks_two_routes(relay, None, now)
@@ -179,11 +140,5 @@ impl Links {
     fn lacks_two_routes(&self, relay: &RelayId, excluded: Option<ConnectionId>, now: Time) -> bool {
         let links = self.iter_subscribed().filter(|(id, _)| Some(*id) != excluded);
         links.filter(|(_, link)| link.is_responsive(now) && link.reaches_relay(relay)).count() < 2
-    }
-
-    fn is_reached(&self, relay: &RelayId, now: Time) -> bool {
-        self.iter_subscribed().any(|(_, link)| {
-            link.phase == Phase::Welcomed && link.is_responsive(now) && link.reaches_relay(relay)
-        })
     }
 }

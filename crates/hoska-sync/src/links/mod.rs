@@ -6,6 +6,7 @@ mod heartbeats;
 mod listeners;
 mod queue_delay;
 mod routes;
+mod unreachable;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rand::rngs::StdRng;
 use self::failover::Probe;
 use self::listeners::Demand;
 use self::queue_delay::QueueMeter;
+use self::unreachable::UnreachableRelays;
 use crate::backoff::RecentCount;
 use crate::dialer::{ABANDON_TIMEOUT, Dialer};
 use crate::link::{FAULT_MEMORY, Link, Phase, Purpose};
@@ -45,6 +47,7 @@ pub(super) struct Links {
     probe: Option<Probe>,
     queue_meter: QueueMeter,
     demand: Demand,
+    unreachable: UnreachableRelays,
     directory: Directory,
     dialer: Dialer,
     /// The first relays that were dialed since [`Self::expedite_attempts`].
@@ -75,6 +78,7 @@ impl Links {
             probe: None,
             queue_meter: QueueMeter::default(),
             demand: Demand::new(),
+            unreachable: UnreachableRelays::default(),
             directory: Directory::default(),
             dialer: Dialer::new(inbox, rng),
             awaited_relays: None,
@@ -209,7 +213,7 @@ impl Links {
         for (connection, _) in expired {
             match self.links[&connection].purpose {
                 Purpose::Subscription => self.fail_link(connection, "timed out", now),
-                Purpose::Trial => self.abandon_attempt(connection),
+                Purpose::Trial | Purpose::Probe => self.abandon_attempt(connection),
                 Purpose::Direct => self.remove_link(connection),
             }
         }
@@ -221,6 +225,7 @@ impl Links {
         self.send_due_echoes(now);
         self.supervise_attempts(now);
         self.start_trial(now);
+        self.start_relay_probe(now);
     }
 
     /// Returns the next time at which [`Self::advance`] has work, given that it last ran at `now`.
@@ -235,13 +240,13 @@ impl Links {
             self.get_probe_time(),
             self.get_failover_time(),
             self.select_trial(now).map(|(_, time)| time),
-            self.demand.cut_primaries_update_time,
+            self.unreachable.update_time,
             self.queue_meter.next_echo_time,
         ];
-        let attempt = self.select_attempt(now);
+        let attempts = self.select_attempt(now).into_iter().chain(self.select_relay_probe(now));
         (silences.chain(supervision).flatten().filter(|time| *time > now))
             .chain(self.iter_expiries(now).map(|(_, time)| time))
-            .chain(attempt.map(|(_, time)| time))
+            .chain(attempts.map(|(_, time)| time))
             .min()
     }
 
@@ -295,6 +300,7 @@ impl Links {
                     link.last_use_time + self.get_trial_timeout(1)
                 }
                 Purpose::Trial => link.started_at + self.get_trial_timeout(2),
+                Purpose::Probe => link.started_at + self.get_relay_probe_timeout(),
                 Purpose::Direct => link.last_use_time + 2 * ABANDON_TIMEOUT,
             };
             (*connection, timeout.min(limit))

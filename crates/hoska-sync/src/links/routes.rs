@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, Replica, RequestId};
-use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::{PRIMARY_COUNT, Placement, get_partition, rank_relays};
 use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
@@ -94,8 +94,10 @@ impl Links {
         primaries
     }
 
-    pub(super) fn is_partitioned(&self, connection: Option<ConnectionId>) -> bool {
-        connection.is_some_and(|id| self.links[&id].unreachable_relays.len() >= SAVED_RECEIPT_COUNT)
+    /// Returns whether the relays that `is_reached` selects include a read quorum of `topic`.
+    pub fn reaches_quorum(&self, topic: Topic, is_reached: impl Fn(&RelayId) -> bool) -> bool {
+        let placement = Placement::new(&self.directory, get_partition(&topic));
+        placement.replicas().iter().filter(|id| is_reached(id)).count() >= placement.quorums().read
     }
 
     /// Iterates over the standby and then the listeners.

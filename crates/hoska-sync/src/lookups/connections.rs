@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hoska_wire::placement::REPLICA_COUNT;
 use hoska_wire::{RelayId, Topic};
 
 use crate::links::Links;
@@ -20,12 +21,14 @@ pub(super) struct DirectConnections {
 
 impl DirectConnections {
     /// Returns one connection per relay, responsive or just dialed, to `relay_count` relays if it can.
+    /// `topics` are those of the running lookups.
     /// `inbox` orders the relays.
     pub fn select_connections(
         &mut self,
         links: &mut Links,
         inbox: Topic,
         relay_count: usize,
+        topics: impl Iterator<Item = Topic>,
         now: Time,
     ) -> BTreeMap<RelayId, ConnectionId> {
         self.connections.retain(|id| links.get(*id).is_some());
@@ -37,7 +40,7 @@ impl DirectConnections {
             })
             .collect();
         if !connections.is_empty() {
-            self.dial_relays(&connections, links, inbox, relay_count, now);
+            self.dial_relays(&connections, links, inbox, relay_count, topics, now);
         }
         for (id, link) in self.connections.iter().filter_map(|&id| Some((id, links.get(id)?))) {
             connections.entry(link.relay).or_insert(id);
@@ -45,21 +48,30 @@ impl DirectConnections {
         connections
     }
 
-    /// Dials relays up to `relay_count`, and the relays that none of `responsive` reaches.
+    /// Dials relays up to `relay_count`, and the missing replicas of the `topics` of which
+    /// `responsive` reaches no read quorum.
     fn dial_relays(
         &mut self,
         responsive: &BTreeMap<RelayId, ConnectionId>,
         links: &mut Links,
         inbox: Topic,
         relay_count: usize,
+        topics: impl Iterator<Item = Topic>,
         now: Time,
     ) {
         let is_reached = |relay: &RelayId| {
             let mut routes = responsive.values().filter_map(|id| links.get(*id));
             routes.any(|link| !link.unreachable_relays.contains(relay))
         };
-        let (reached, unreached): (Vec<_>, _) =
+        let (reached, mut unreached): (Vec<_>, Vec<_>) =
             links.rank_replicas(inbox).into_iter().partition(is_reached);
+        let mut needed_relays = BTreeSet::new();
+        for topic in topics.take_while(|_| !unreached.is_empty()) {
+            if !links.reaches_quorum(topic, is_reached) {
+                needed_relays.extend(links.rank_replicas(topic).into_iter().take(REPLICA_COUNT));
+            }
+        }
+        unreached.retain(|relay| needed_relays.contains(relay));
         let own_count = responsive.values().filter(|id| self.connections.contains(id)).count();
         let missing_count = (relay_count + own_count).saturating_sub(responsive.len());
         for (relays, max_count) in [(reached, missing_count), (unreached, MAX_DIRECT_CONNECTIONS)] {

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use hoska_group::{RevocationInbox, UserLog};
 use hoska_wire::frame::{DeviceFrame, Replica, RequestId};
-use hoska_wire::placement::{PRIMARY_COUNT, SAVED_RECEIPT_COUNT};
+use hoska_wire::placement::{PRIMARY_COUNT, REPLICA_COUNT};
 use hoska_wire::query::{Answer, Query, Range};
-use hoska_wire::{Class, Envelope, RelayId, WrapHint};
+use hoska_wire::{Class, Envelope, RelayId, Topic, WrapHint};
 
 use crate::confirmations::get_fallback_timeout;
+use crate::evidence::{count_replicas, has_independent_paths};
 use crate::link::Link;
 use crate::links::Links;
+use crate::path::Path;
 use crate::store::LookupOutcome;
 use crate::{ConnectionId, Time};
 
@@ -30,7 +32,7 @@ pub(super) struct Lookup {
     deadline: Option<Time>,
 }
 
-/// Asks one replica after another through one relay, until a complete one has sent everything.
+/// Asks one replica after another through one relay, until one with a read quorum has sent everything.
 struct Read {
     relay: RelayId,
     /// The current replica is last.
@@ -53,7 +55,7 @@ enum ReadState {
 
 /// What a relay has responded to a query.
 pub(super) enum Response {
-    Answer { answer: Answer, is_complete: bool },
+    Answer { answer: Answer, has_quorum: bool },
     Overloaded,
     Refused,
 }
@@ -61,6 +63,14 @@ pub(super) enum Response {
 impl Lookup {
     pub fn new(inbox: RevocationInbox) -> Self {
         Self { inbox, reads: BTreeMap::new(), hedge_time: None, deadline: None }
+    }
+
+    pub fn into_inbox(self) -> RevocationInbox {
+        self.inbox
+    }
+
+    pub fn topic(&self) -> Topic {
+        self.inbox.topic()
     }
 
     /// Starts a read for each new relay, and again for one whose connection has changed.
@@ -117,7 +127,7 @@ impl Lookup {
             return;
         };
         read.state = match response {
-            Response::Answer { answer: Answer::Read { envelopes, next }, is_complete } => {
+            Response::Answer { answer: Answer::Read { envelopes, next }, has_quorum } => {
                 let encodings = envelopes.expand().unwrap_or_default().into_iter();
                 let envelopes = encodings.filter_map(|bytes| Envelope::parse(bytes).ok());
                 logs.extend(envelopes.filter_map(|envelope| self.inbox.open_log(&envelope)));
@@ -126,7 +136,7 @@ impl Lookup {
                         (read.skip, self.deadline) = (skip, None);
                         ReadState::NeedsPage
                     }
-                    None if is_complete => ReadState::Complete,
+                    None if has_quorum => ReadState::Complete,
                     _ => ReadState::NeedsReplica,
                 }
             }
@@ -176,36 +186,30 @@ impl Lookup {
         self.reads.values().filter(|read| read.has_ended()).count()
     }
 
-    /// Returns the outcome once there is one. A network with a single relay has only one path.
+    /// Returns the outcome once there is one.
     pub fn get_outcome(&self, links: &Links, now: Time) -> Option<LookupOutcome> {
-        let has_single_relay = links.directory().relays.len() == 1;
-        let paths = self.reads.values().filter_map(|read| match read.state {
-            ReadState::Complete => Some([read.relay, *read.replicas.last()?]),
-            _ => None,
+        let complete_reads = self.reads.iter().filter(|(_, it)| it.state == ReadState::Complete);
+        let paths = complete_reads.filter_map(|(&connection, read)| {
+            Some(Path { connection, relay: read.relay, replica: *read.replicas.last()? })
         });
-        let is_confirmed = |path: [RelayId; 2]| {
-            has_single_relay || paths.clone().any(|other| other.iter().all(|id| !path.contains(id)))
-        };
-        if paths.clone().any(is_confirmed) && !self.has_unreachable_replica(links) {
-            return Some(LookupOutcome::Complete);
-        }
+        let is_confirmed = has_independent_paths(paths, count_replicas(links.directory()));
         let min_read_count = self.count_reachable_relays(links).clamp(2, MAX_PATH_COUNT);
         let has_ended = self.count_ended_reads() == self.reads.len().max(min_read_count)
             || self.deadline.is_some_and(|deadline| now >= deadline);
-        has_ended.then_some(LookupOutcome::Partial)
+        match is_confirmed {
+            true => (has_ended || !self.lacks_replica(links)).then_some(LookupOutcome::Complete),
+            false => has_ended.then_some(LookupOutcome::Partial),
+        }
     }
 
-    /// A complete replica vouches only for the relays that it reaches. Any two others can save an
-    /// event.
-    fn has_unreachable_replica(&self, links: &Links) -> bool {
-        let primaries = links.list_primaries(self.inbox.topic());
-        self.reads.keys().filter_map(|connection| links.get(*connection)).any(|link| {
-            link.unreachable_relays.len() >= SAVED_RECEIPT_COUNT
-                || link.unreachable_relays.iter().any(|relay| primaries.contains(relay))
-        })
+    /// Returns whether a relay reaches no read quorum. Two replicas of three then complete a lookup,
+    /// but only after the device has dialed the third.
+    pub fn lacks_replica(&self, links: &Links) -> bool {
+        let mut links_in_use = self.reads.keys().filter_map(|connection| links.get(*connection));
+        links_in_use.any(|link| !links.reaches_quorum(self.topic(), |id| link.reaches_relay(id)))
     }
 
-    /// Prefers primary replicas to fallback replicas, and then a replica that is on no other path.
+    /// Prefers the replica set, and in it a replica that is on no other path, and then a primary one.
     fn select_replica(&self, connection: ConnectionId, links: &Links) -> Option<RelayId> {
         let (read, link) = (self.reads.get(&connection)?, links.get(connection)?);
         let is_shared = |replica: &RelayId| {
@@ -220,8 +224,9 @@ impl Lookup {
             .min_by_key(|(rank, id)| {
                 (
                     Some(*id) == read.overloaded_replica,
-                    *rank >= PRIMARY_COUNT,
+                    *rank >= REPLICA_COUNT,
                     is_shared(id),
+                    *rank >= PRIMARY_COUNT,
                     *id != read.relay,
                 )
             });

@@ -9,14 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hoska_group::{RevocationInbox, UserId, UserLog};
-use hoska_wire::RelayId;
-use hoska_wire::coverage::Completeness;
 use hoska_wire::frame::{Refusal, RelayFrame, RequestId};
+use hoska_wire::{Directory, RelayId};
 use rand::rngs::StdRng;
 
 use self::connections::DirectConnections;
 use self::lookup::{Lookup, MAX_PATH_COUNT, Response};
 use crate::backoff::{Backoff, draw_retry_delay};
+use crate::evidence::Evidence;
 use crate::links::Links;
 use crate::store::{LookupOutcome, LookupOutcomes, SyncStore};
 use crate::{ConnectionId, Time};
@@ -25,6 +25,8 @@ use hoska_base::Error;
 /// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
 const MAX_FAST_QUERIES: usize = 256;
 const MAX_SLOW_QUERIES: usize = 64;
+/// More than the members of a full group.
+const MAX_REPEATED_COUNT: usize = 1024;
 const RETRY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
 
@@ -36,7 +38,10 @@ pub(super) struct Lookups {
     logs: Vec<UserLog>,
     /// The users whose outcomes the store waits for.
     unchecked_users: BTreeSet<UserId>,
-    /// When to ask the store for those again.
+    /// The lookups that two replicas of three have completed. Both may have lost their disks, so
+    /// these are repeated until the third returns.
+    repeated_inboxes: BTreeMap<UserId, RevocationInbox>,
+    /// When to ask the store for its users again, and to repeat those lookups.
     listing_time: Option<Time>,
     retry_count: u32,
     rng: StdRng,
@@ -56,6 +61,7 @@ impl Lookups {
             direct_connections: DirectConnections::default(),
             logs: Vec::new(),
             unchecked_users: BTreeSet::new(),
+            repeated_inboxes: BTreeMap::new(),
             listing_time: Some(Time::ZERO),
             retry_count: 0,
             rng,
@@ -69,7 +75,11 @@ impl Lookups {
 
     /// Stops the lookups that neither the store nor `is_awaited` needs.
     pub fn retain_lookups(&mut self, is_awaited: impl Fn(&UserId) -> bool) {
-        self.running.retain(|user, _| self.unchecked_users.contains(user) || is_awaited(user));
+        self.running.retain(|user, _| {
+            self.unchecked_users.contains(user)
+                || self.repeated_inboxes.contains_key(user)
+                || is_awaited(user)
+        });
     }
 
     pub fn notice_unchecked_grants(&mut self) {
@@ -81,6 +91,7 @@ impl Lookups {
         &mut self,
         connection: ConnectionId,
         frame: RelayFrame,
+        directory: &Directory,
         now: Time,
     ) -> Option<RelayFrame> {
         let (
@@ -94,7 +105,7 @@ impl Lookups {
         let response = match frame {
             RelayFrame::Answer { answer, coverage, .. } => Response::Answer {
                 answer,
-                is_complete: coverage.completeness == Completeness::Complete,
+                has_quorum: Evidence::evaluate(coverage, directory).has_quorum,
             },
             RelayFrame::Refused { refusal: Refusal::Overloaded { retry_after_ms }, .. } => {
                 let lookup = self.running.get(&user);
@@ -133,6 +144,9 @@ impl Lookups {
                 self.unchecked_users.insert(inbox.user_id());
                 self.running.entry(inbox.user_id()).or_insert_with(|| Lookup::new(inbox));
             }
+            for (user, inbox) in &self.repeated_inboxes {
+                self.running.entry(*user).or_insert_with(|| Lookup::new(inbox.clone()));
+            }
             self.listing_time = None;
         }
         self.routes.retain(|connection, route| {
@@ -149,6 +163,7 @@ impl Lookups {
                 links,
                 store.get_inbox(),
                 relay_count,
+                self.running.values().map(Lookup::topic),
                 now,
             );
             self.send_queries(&connections, links, now);
@@ -196,16 +211,24 @@ impl Lookups {
         if !reported.is_empty() {
             store.finish_lookups(&reported)?;
         }
-        if self.listing_time.is_none()
-            && reported.values().any(|outcome| *outcome == LookupOutcome::Partial)
-        {
+        let mut needs_retry = reported.values().any(|outcome| *outcome == LookupOutcome::Partial);
+        for (user, outcome) in &outcomes {
+            self.unchecked_users.remove(user);
+            let Some(lookup) = self.running.remove(user) else { continue };
+            let was_repeated = self.repeated_inboxes.remove(user).is_some();
+            let is_repeated = match outcome {
+                LookupOutcome::Complete => lookup.lacks_replica(links),
+                LookupOutcome::Partial | LookupOutcome::Waived => was_repeated,
+            };
+            if is_repeated && self.repeated_inboxes.len() < MAX_REPEATED_COUNT {
+                self.repeated_inboxes.insert(*user, lookup.into_inbox());
+                needs_retry = true;
+            }
+        }
+        if needs_retry && self.listing_time.is_none() {
             self.listing_time =
                 Some(now + RETRY_BACKOFF.draw_delay(self.retry_count, &mut self.rng));
             self.retry_count += 1;
-        }
-        for user in outcomes.keys() {
-            self.running.remove(user);
-            self.unchecked_users.remove(user);
         }
         Ok(outcomes)
     }

@@ -1,10 +1,10 @@
 //! A batch: events of one topic that are published together and receipted together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hoska_wire::fragment::{MAX_INLINE_LENGTH, Manifest};
-use hoska_wire::frame::{Refusal, RequestId};
+use hoska_wire::frame::{Refusal, RequestId, StoreId};
 use hoska_wire::{Class, Envelope, Epoch, EventId, RelayId, Topic};
 
 use super::repair::Bucket;
@@ -136,7 +136,7 @@ pub(super) struct Batch {
     pub preferred_relay: Option<RelayId>,
     /// Recent requests, oldest first. Their late receipts still count.
     pub requests: Vec<RequestKey>,
-    pub receipts: BTreeSet<RelayId>,
+    pub receipts: BTreeMap<RelayId, StoreId>,
     /// Set once its only envelope travels in fragments.
     pub manifest: Option<Manifest>,
     /// The relay that has last acknowledged a fragment, and the length that it has.
@@ -159,7 +159,7 @@ impl Batch {
             pass_count: 0,
             preferred_relay: None,
             requests: Vec::new(),
-            receipts: BTreeSet::new(),
+            receipts: BTreeMap::new(),
             manifest: None,
             upload_source: None,
             last_refusal: None,
@@ -207,7 +207,7 @@ impl Batch {
         self.reported_count = self.receipts.len();
         self.last_refusal = refusal.clone().or(self.last_refusal.take());
         (is_new && !self.is_repair()).then(|| {
-            let relays = self.receipts.iter().copied().collect();
+            let relays = self.receipts.clone();
             UploadReport { positions: self.positions.clone(), relays, refusal }
         })
     }

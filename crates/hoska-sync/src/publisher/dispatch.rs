@@ -156,7 +156,7 @@ impl Publisher {
         self.failed_connections.contains(&path.connection)
             || self.work.iter_on(path.connection).any(|request| {
                 let batch = self.table.get(request.item.key);
-                batch.is_some_and(|batch| batch.receipts.contains(&path.relay))
+                batch.is_some_and(|batch| batch.receipts.contains_key(&path.relay))
                     && self.work.is_overdue(request)
             })
     }

@@ -4,9 +4,9 @@
 //! batch come from whichever replicas are fastest, so without the third most files would be
 //! repeated.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use hoska_wire::frame::Receipt;
+use hoska_wire::frame::{Receipt, StoreId};
 use hoska_wire::{EventId, RelayId};
 
 use super::batch::Batch;
@@ -27,7 +27,7 @@ struct SavedBatch {
     requests: Vec<RequestKey>,
     positions: Vec<UploadPosition>,
     covered_ids: Vec<EventId>,
-    relays: BTreeSet<RelayId>,
+    relays: BTreeMap<RelayId, StoreId>,
 }
 
 impl LateReceipts {
@@ -51,12 +51,13 @@ impl LateReceipts {
     pub fn take_report(&mut self, request: RequestKey, receipt: &Receipt) -> Option<UploadReport> {
         let index = self.batches.iter().position(|batch| batch.requests.contains(&request))?;
         let batch = &self.batches[index];
-        if batch.relays.contains(&receipt.relay) || receipt.verify(&batch.covered_ids).is_err() {
+        if batch.relays.contains_key(&receipt.relay) || receipt.verify(&batch.covered_ids).is_err()
+        {
             return None;
         }
         let SavedBatch { positions, relays, .. } = self.batches.remove(index)?;
         self.event_count -= positions.len();
-        let relays = relays.into_iter().chain([receipt.relay]).collect();
+        let relays = relays.into_iter().chain([(receipt.relay, receipt.store_id)]).collect();
         Some(UploadReport { positions, relays, refusal: None })
     }
 }

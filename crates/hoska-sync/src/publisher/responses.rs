@@ -23,6 +23,11 @@ impl Publisher {
         clock.record_time(time_ms, now);
     }
 
+    /// Returns the events of `request`, or none once it has two receipts.
+    pub fn find_envelopes(&mut self, request: RequestKey) -> &[Envelope] {
+        self.table.find_request(request).map_or(&[], |(_, batch)| &batch.envelopes)
+    }
+
     /// Returns the device's new events for which `receipt` is the first, so that relays now deliver them.
     pub fn handle_receipt(
         &mut self,
@@ -48,7 +53,7 @@ impl Publisher {
         }
         let is_first = batch.receipts.is_empty() && !batch.is_repair();
         let delivered = if is_first { batch.envelopes.clone() } else { Vec::new() };
-        let is_new = batch.receipts.insert(receipt.relay);
+        let is_new = batch.receipts.insert(receipt.relay, receipt.store_id).is_none();
         let (topic, is_saved) = (batch.topic, batch.receipts.len() >= SAVED_RECEIPT_COUNT);
         if is_saved || batch.state.get_attempt().is_none() {
             self.reports.extend(batch.take_report(None));
@@ -79,7 +84,7 @@ impl Publisher {
         }
         // This may be the only reachable relay, and it may now have the others' dependencies.
         self.wake_topic(topic, Some(relay), |other| {
-            is_saved || (is_new && !other.receipts.contains(&receipt.relay))
+            is_saved || (is_new && !other.receipts.contains_key(&receipt.relay))
         });
         delivered
     }

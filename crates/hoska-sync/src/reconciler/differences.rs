@@ -82,14 +82,14 @@ impl Reconciler {
         store: &mut impl SyncStore,
         mut task: Task,
         path: Path,
-        Response { is_complete, retention_watermark, answer }: Response,
+        Response { evidence, retention_watermark, answer }: Response,
         now: Time,
     ) -> Result<(), Error> {
         if !self.is_open(&task) {
             return Ok(());
         }
         if task.is_bound() {
-            self.record_replica_state(store, &task, is_complete, retention_watermark)?;
+            self.record_replica_state(store, &task, evidence, retention_watermark)?;
         }
         let parent = task.derive(Work::Compare(Vec::new()));
         let is_valid = match (&mut task.work, answer) {
@@ -106,7 +106,7 @@ impl Reconciler {
                 true
             }
             (&mut Work::Read(read), Answer::List { ids, .. }) if read.is_listed => {
-                if !self.accept_read(&task, path, ids.len(), is_complete) {
+                if !self.accept_read(&task, path, ids.len(), evidence) {
                     return Ok(());
                 }
                 self.follow_listed_read(store, &parent, read, ids)?;
@@ -260,7 +260,10 @@ impl Reconciler {
         let (has_imports, bucket) = (state.interest.has_imports, (topic, class, epoch));
         let class_state = &mut state.classes[class as usize];
         let Some(round) = class_state.rounds.get_mut(&path) else { return Ok(()) };
-        if class == Class::Bulk && round.is_replica_complete && store.has_chunk_receipts(topic)? {
+        if class == Class::Bulk
+            && round.evidence.is_caught_up()
+            && store.has_chunk_receipts(topic)?
+        {
             let ids = ids.clone().map_or_else(|| store.list_ids(topic, class, epoch), Ok)?;
             store.discard_lost_receipts(path.replica, &ids)?;
         }

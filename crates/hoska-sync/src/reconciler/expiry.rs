@@ -1,12 +1,14 @@
 //! Handles replicas that have deleted old messages: those are not uploaded again, and the store
 //! learns which they were.
 
+use hoska_wire::coverage::Completeness;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::query::{MAX_LISTED_IDS, Range};
 use hoska_wire::{Class, Epoch};
 
 use super::Reconciler;
 use super::task::{Task, TombstoneListing, Work};
+use crate::evidence::Evidence;
 use crate::store::{MAX_TOMBSTONE_COUNT, SyncStore};
 use hoska_base::Error;
 
@@ -21,7 +23,7 @@ impl Reconciler {
         &mut self,
         store: &mut impl SyncStore,
         task: &Task,
-        is_complete: bool,
+        mut evidence: Evidence,
         mut retention_watermark: Epoch,
     ) -> Result<(), Error> {
         let Some(state) = self.topics.get_mut(&task.topic) else { return Ok(()) };
@@ -37,9 +39,14 @@ impl Reconciler {
         if let Some((class, path)) = task.round
             && let Some(round) = state[class].rounds.get_mut(&path)
         {
-            round.is_replica_complete &= is_complete;
+            // Only a comparison of control events reads a quorum.
+            evidence.has_quorum |=
+                class != Class::Control || !matches!(task.work, Work::Compare(_));
+            round.evidence = round.evidence.intersect(evidence);
             if class != Class::Control {
-                round.is_replica_complete &= !is_unexplained;
+                if is_unexplained {
+                    round.evidence.completeness = Completeness::Partial;
+                }
                 // A round that skips epochs must not show that the replica has every import.
                 let requested_epoch = round.request.requested_epoch.filter(|_| !has_imports);
                 round.first_uploaded_epoch = retention_watermark.max(requested_epoch.unwrap_or(0));
@@ -146,7 +153,7 @@ impl Reconciler {
     fn continue_expired(&mut self, parent: &Task, remaining: Range) {
         // An incomplete replica may still be copying tombstones.
         let round = self.find_round(parent.topic, parent.round);
-        if round.is_some_and(|round| round.is_replica_complete)
+        if round.is_some_and(|round| round.evidence.is_caught_up())
             && let Some(state) = self.topics.get_mut(&parent.topic)
         {
             state.listed_retention_watermark = remaining.first;

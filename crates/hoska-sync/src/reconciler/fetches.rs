@@ -7,6 +7,7 @@ use hoska_wire::{Class, Envelope, EventId, ShortId, Topic, WrapHint};
 
 use super::Reconciler;
 use super::task::{Fetch, PACKET_LENGTH, Task, Work};
+use crate::evidence::Evidence;
 use crate::path::Path;
 use crate::store::{Presence, SyncStore};
 use crate::{ConnectionId, Time};
@@ -175,7 +176,7 @@ impl Reconciler {
             (_, Some((_, path))) => return self.fail_rounds(task, path, now),
         }
         if let Some(round) = self.find_round_mut(task.topic, task.round) {
-            round.is_replica_complete = false;
+            round.evidence = Evidence::NONE;
         }
         self.close_task(task);
     }

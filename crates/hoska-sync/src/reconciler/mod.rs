@@ -36,6 +36,7 @@ use self::responses::PageSample;
 use self::rounds::CONFIRMATION_PRIORITY;
 use self::task::{RoundKey, Task, TaskId};
 use self::topic::{ClassState, INITIAL_EVENT_LENGTH, Round, TopicState};
+use crate::evidence::Evidence;
 use crate::path::{Path, ReplicaRole, Route, Topology};
 use crate::store::{SyncStore, SyncTime, TopicInterest};
 use crate::work_table::{Limits, WorkTable};
@@ -56,8 +57,10 @@ pub(super) enum Report {
         topic: Topic,
         class: Class,
         path: Path,
-        /// Since when two disjoint paths with complete replicas have agreed with the device.
-        confirmation_time: Option<SyncTime>,
+        /// Since when the device has had every binding control event of the topic.
+        quorum_time: Option<SyncTime>,
+        /// Whether it has every saved event of the class, and every binding one.
+        is_complete: bool,
     },
     /// A class of the topic needs no round, because there is nothing to compare.
     Skipped(Topic),
@@ -81,7 +84,7 @@ pub(super) trait QuerySink {
 
 /// The fields of an `Answer` frame.
 pub(super) struct Response {
-    pub is_complete: bool,
+    pub evidence: Evidence,
     pub retention_watermark: Epoch,
     pub answer: Answer,
 }
@@ -172,6 +175,10 @@ impl Reconciler {
     pub fn set_directory(&mut self, directory: Directory) {
         let has_retention = directory.retention_seconds.is_some();
         self.topology.set_directory(directory);
+        // Replicas that had this directory first gave answers that the device could not judge.
+        self.topics
+            .values_mut()
+            .for_each(|state| state[Class::Control].plan.forget_without_quorum());
         if has_retention {
             for topic in std::mem::take(&mut self.topics_awaiting_retention) {
                 self.invalidate(topic, &SYNCED_CLASSES[1..], None);
@@ -258,7 +265,7 @@ impl Reconciler {
         let is_edge = self.routes().first().is_some_and(|edge| edge.connection == path.connection);
         let Some(state) = self.topics.get_mut(&topic) else { return };
         for class in SYNCED_CLASSES {
-            state[class].plan.forget_complete(path.connection);
+            state[class].plan.forget_caught_up(path.connection);
             self.unsettled.extend(is_edge.then_some((topic, class)));
         }
         let request = RoundRequest { is_due: true, ..RoundRequest::default() };

@@ -1,16 +1,18 @@
 //! Decides on which paths one class of one topic is compared next.
 //!
-//! Every connection needs one round after its subscription, and two disjoint paths with complete
-//! replicas must agree with the device. Where that is impossible, every path gets a round.
+//! Every connection needs one round after its subscription, and two disjoint paths whose replicas
+//! have caught up must agree with the device. Where that is impossible, every path gets a round.
+//! Until two are also complete, one path at a time is compared again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::Epoch;
+use hoska_wire::{Class, Epoch};
 use rand::rngs::StdRng;
 
 use super::topic::Round;
 use crate::backoff::Backoff;
+use crate::evidence::{Evidence, has_disjoint_pair, has_independent_paths};
 use crate::path::{Path, ReplicaRole};
 use crate::store::SyncTime;
 use crate::{ConnectionId, Time};
@@ -25,7 +27,7 @@ const UPLOAD_BACKOFF: Backoff =
 /// How the latest round on a path has ended.
 #[derive(Clone, Copy)]
 enum Outcome {
-    Finished { is_complete: bool, has_surplus: bool, start_time: SyncTime, time: Time },
+    Finished { evidence: Evidence, has_surplus: bool, start_time: SyncTime, time: Time },
     Failed { count: u32, start_time: SyncTime, retry_time: Time },
 }
 
@@ -82,11 +84,18 @@ impl Plan {
         paths.into_iter().for_each(|path| self.request_round(path, request));
     }
 
-    /// Forgets the rounds through `connection` whose replicas were complete, and may no longer be.
-    pub fn forget_complete(&mut self, connection: ConnectionId) {
+    /// Forgets the rounds through `connection` whose replicas had caught up, and may be behind now.
+    pub fn forget_caught_up(&mut self, connection: ConnectionId) {
         self.outcomes.retain(|path, outcome| {
             path.connection != connection
-                || !matches!(outcome, Outcome::Finished { is_complete: true, .. })
+                || !matches!(outcome, Outcome::Finished { evidence, .. } if evidence.is_caught_up())
+        });
+    }
+
+    /// Forgets the rounds that have succeeded without a read quorum.
+    pub fn forget_without_quorum(&mut self) {
+        self.outcomes.retain(|_, outcome| {
+            !matches!(outcome, Outcome::Finished { evidence, .. } if !evidence.has_quorum)
         });
     }
 
@@ -133,26 +142,33 @@ impl Plan {
         &self,
         paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
-        relay_count: usize,
+        (class, set_size): (Class, usize),
         repetition_time: Time,
         is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
-        let expected_paths = self.iter_complete().chain(pending_paths.iter().copied());
+        let expected_paths = self
+            .iter_finished(|evidence, _| evidence.has_quorum && evidence.is_caught_up())
+            .chain(pending_paths.iter().copied());
         let is_new = |path| !matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
         let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
-        let is_confirmed = has_confirmation(expected_paths.clone(), relay_count);
+        let is_caught_up = has_independent_paths(expected_paths.clone(), set_size);
+        let complete_paths = self.iter_complete().chain(pending_paths.iter().copied());
+        let is_complete = has_independent_paths(complete_paths, set_size);
         let has_two_routes = paths.iter().any(|(path, _)| path.connection != paths[0].0.connection);
         let has_confirming_path = (paths.iter()).any(|&(path, role)| {
             role == ReplicaRole::Primary && would_confirm(path) && is_new(path)
         });
-        let get_automatic_time = |path: Path| {
+        let get_automatic_time = |path: Path, role: ReplicaRole| {
             let is_on_connection = |other: Path| other.connection == path.connection;
             if (is_new(path) && !expected_paths.clone().any(is_on_connection))
                 || (is_exhaustive && !self.has_outcome(path))
             {
                 Some(Time::ZERO)
-            } else if is_confirmed || pending_paths.iter().copied().any(is_on_connection) {
+            } else if is_complete || pending_paths.iter().copied().any(is_on_connection) {
                 None
+            } else if is_caught_up {
+                let time = if self.may_complete_pair(path) { Time::ZERO } else { repetition_time };
+                (role == ReplicaRole::Primary).then_some(time)
             } else if is_new(path)
                 && has_two_routes
                 && (would_confirm(path) || !has_confirming_path)
@@ -165,7 +181,7 @@ impl Plan {
         let mut rounds = Vec::new();
         for &(path, role) in paths {
             let request = self.requests.get(&path).copied().unwrap_or_default();
-            let automatic_time = get_automatic_time(path).filter(|_| self.is_automatic);
+            let automatic_time = get_automatic_time(path, role).filter(|_| self.is_automatic);
             let Some(time) = request.get_time().into_iter().chain(automatic_time).min() else {
                 continue;
             };
@@ -176,8 +192,10 @@ impl Plan {
             };
             let used_paths = self.outcomes.keys().chain(pending_paths);
             let shared_count: usize = used_paths.map(|other| path.count_shared(*other)).sum();
-            let rank =
-                (!request.is_due, last_time, role, retry_time, !would_confirm(path), shared_count);
+            // Any replica of the set can read a quorum, so one primary replica suffices for sealing.
+            let delays_quorum = class == Class::Control && !would_confirm(path);
+            let preference = (delays_quorum, role, retry_time, !would_confirm(path), shared_count);
+            let rank = (!request.is_due, last_time, preference);
             rounds.push((rank, path, time.max(retry_time)));
         }
         rounds.sort_by_key(|(rank, ..)| *rank);
@@ -195,14 +213,14 @@ impl Plan {
     }
 
     pub fn record_success(&mut self, round: &Round, now: Time) {
-        let &Round { path, is_replica_complete: is_complete, has_surplus, start_time, .. } = round;
+        let &Round { path, evidence, has_surplus, start_time, .. } = round;
         // What has made one primary replica incomplete, such as a cut link, usually affects the
         // others too.
-        if !is_complete && self.iter_complete().any(|other| other == path) {
-            self.forget_complete(path.connection);
+        if !evidence.is_caught_up() && self.iter_caught_up().any(|other| other == path) {
+            self.forget_caught_up(path.connection);
         }
         self.outcomes
-            .insert(path, Outcome::Finished { is_complete, has_surplus, start_time, time: now });
+            .insert(path, Outcome::Finished { evidence, has_surplus, start_time, time: now });
     }
 
     pub fn record_failure(
@@ -235,7 +253,7 @@ impl Plan {
 
     /// Returns whether `path` has failed or has led to a replica that may lack events.
     pub fn is_deficient(&self, path: Path) -> bool {
-        self.has_outcome(path) && self.iter_complete().all(|other| other != path)
+        self.has_outcome(path) && self.iter_caught_up().all(|other| other != path)
     }
 
     pub fn needs_round(&self, connection: ConnectionId) -> bool {
@@ -243,8 +261,8 @@ impl Plan {
             || (self.is_automatic && self.outcomes.keys().all(|path| path.connection != connection))
     }
 
-    pub fn has_complete_path(&self, connection: ConnectionId) -> bool {
-        self.iter_complete().any(|path| path.connection == connection)
+    pub fn has_caught_up_path(&self, connection: ConnectionId) -> bool {
+        self.iter_caught_up().any(|path| path.connection == connection)
     }
 
     /// Returns whether rounds have finished through two connections.
@@ -253,13 +271,18 @@ impl Plan {
         connections.next().is_some_and(|first| connections.any(|other| other != first))
     }
 
-    /// Returns the latest time since which rounds have confirmed the class.
-    pub fn find_confirmation_time(&self, relay_count: usize) -> Option<SyncTime> {
-        let complete_paths = Vec::from_iter(self.iter_complete());
-        let rounds = self.iter_start_times().filter(|(path, _)| complete_paths.contains(path));
+    /// Returns whether the device has every saved event of the class, and every binding one.
+    pub fn is_complete(&self, set_size: usize) -> bool {
+        has_independent_paths(self.iter_complete(), set_size)
+    }
+
+    /// Returns the latest time since which independent paths have each read a quorum.
+    pub fn find_quorum_time(&self, set_size: usize) -> Option<SyncTime> {
+        let quorum_paths = Vec::from_iter(self.iter_finished(|evidence, _| evidence.has_quorum));
+        let rounds = self.iter_start_times().filter(|(path, _)| quorum_paths.contains(path));
         let is_confirmed_since = |min_time: &SyncTime| {
             let later_rounds = rounds.clone().filter(|(_, time)| time >= min_time);
-            has_confirmation(later_rounds.map(|(path, _)| path), relay_count)
+            has_independent_paths(later_rounds.map(|(path, _)| path), set_size)
         };
         rounds.clone().map(|(_, time)| time).filter(is_confirmed_since).max()
     }
@@ -277,29 +300,34 @@ impl Plan {
         has_disjoint_pair(self.iter_finished(|_, has_surplus| !has_surplus))
     }
 
-    fn iter_complete(&self) -> impl Iterator<Item = Path> + Clone {
-        self.iter_finished(|is_complete, _| is_complete)
+    /// Returns whether a disjoint path has been complete since the last round on `path`.
+    fn may_complete_pair(&self, path: Path) -> bool {
+        let find_end_time = |path: Path| match self.outcomes.get(&path) {
+            Some(Outcome::Finished { time, .. }) => Some(*time),
+            _ => None,
+        };
+        self.iter_complete()
+            .any(|other| other.is_disjoint(path) && find_end_time(other) > find_end_time(path))
     }
 
-    /// `is_selected` takes `is_complete` and `has_surplus`.
+    fn iter_complete(&self) -> impl Iterator<Item = Path> + Clone {
+        self.iter_finished(|evidence, _| evidence.has_quorum && evidence.is_complete())
+    }
+
+    fn iter_caught_up(&self) -> impl Iterator<Item = Path> + Clone {
+        self.iter_finished(|evidence, _| evidence.is_caught_up())
+    }
+
+    /// `is_selected` takes the evidence and `has_surplus`.
     fn iter_finished(
         &self,
-        is_selected: fn(bool, bool) -> bool,
+        is_selected: fn(Evidence, bool) -> bool,
     ) -> impl Iterator<Item = Path> + Clone {
         self.outcomes.iter().filter_map(move |(path, outcome)| match *outcome {
-            Outcome::Finished { is_complete, has_surplus, .. } => {
-                is_selected(is_complete, has_surplus).then_some(*path)
+            Outcome::Finished { evidence, has_surplus, .. } => {
+                is_selected(evidence, has_surplus).then_some(*path)
             }
             Outcome::Failed { .. } => None,
         })
     }
-}
-
-/// A network with one relay has only one path.
-fn has_confirmation(mut paths: impl Iterator<Item = Path> + Clone, relay_count: usize) -> bool {
-    if relay_count == 1 { paths.next().is_some() } else { has_disjoint_pair(paths) }
-}
-
-fn has_disjoint_pair(paths: impl Iterator<Item = Path> + Clone) -> bool {
-    paths.clone().any(|path| paths.clone().any(|other| other.is_disjoint(path)))
 }

@@ -65,10 +65,16 @@ impl Reconciler {
         self.start_rounds(store, sink, &|_| Some(Class::Control), 0, now)
     }
 
-    /// Compares the control events of `topics` on all paths at once.
+    /// Compares the control events of `topics` on all paths at once, also on those whose replicas
+    /// have lacked a quorum so far.
     pub fn set_exhaustive_topics(&mut self, topics: BTreeSet<Topic>) {
         let old_topics = std::mem::take(&mut self.exhaustive_topics);
-        topics.difference(&old_topics).for_each(|topic| self.wake_topic(*topic));
+        for topic in topics.difference(&old_topics) {
+            if let Some(state) = self.topics.get_mut(topic) {
+                state[Class::Control].plan.forget_without_quorum();
+            }
+            self.wake_topic(*topic);
+        }
         self.exhaustive_topics = topics;
     }
 

@@ -11,6 +11,7 @@ use super::task::{Fetch, PageSize, QUERY_OVERHEAD, Read, Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Time;
 use crate::backoff::draw_retry_delay;
+use crate::evidence::Evidence;
 use crate::path::Path;
 use crate::store::SyncStore;
 use crate::work_table::{Priority, Request, RequestKey};
@@ -65,7 +66,7 @@ impl Reconciler {
         match (&task.work, remainder) {
             _ if !self.is_open(&task) => {}
             (&Work::Read(read), Remainder::Read(next))
-                if self.accept_read(&task, path, envelopes.len(), response.is_complete) =>
+                if self.accept_read(&task, path, envelopes.len(), response.evidence) =>
             {
                 if let Some(last) = envelopes.last().filter(|_| next.is_some()) {
                     self.page_samples.push((task.clone(), path, last.id().to_short()));
@@ -85,7 +86,7 @@ impl Reconciler {
                     self.reports.push(Report::Recovered(path.connection));
                 }
                 self.record_thread(&task, fetch, &envelopes);
-                if response.is_complete && response.retention_watermark > 0 {
+                if response.evidence.is_complete() && response.retention_watermark > 0 {
                     self.denied_ids.push((task.topic, missing_ids.clone()));
                 }
                 // A negative answer completes nothing: the next path is asked.
@@ -182,16 +183,16 @@ impl Reconciler {
         task: &Task,
         path: Path,
         event_count: usize,
-        is_complete: bool,
+        evidence: Evidence,
     ) -> bool {
         let Some(round) = self.find_round_mut(task.topic, task.round) else { return false };
         if round.path == path {
-            round.is_replica_complete &= is_complete;
+            round.evidence.completeness = round.evidence.completeness.min(evidence.completeness);
             round.empty_page_count += u32::from(event_count == 0);
             return true;
         }
         round.is_exact &= event_count == 0;
-        if event_count == 0 || !is_complete {
+        if event_count == 0 || !evidence.is_caught_up() {
             round.excluded_paths.push(path);
         }
         if event_count == 0 {

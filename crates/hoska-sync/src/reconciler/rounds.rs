@@ -12,6 +12,7 @@ use super::task::{Fetch, RoundKey, Task, Work};
 use super::topic::{ClassState, Round};
 use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
 use crate::Time;
+use crate::evidence::count_replicas;
 use crate::path::Path;
 use crate::store::SyncStore;
 use crate::work_table::{Priority, RequestKey};
@@ -138,12 +139,11 @@ impl Reconciler {
         pending_paths.retain(|path| Some(*path) != late_path);
         let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
         paths.retain(|(path, _)| !running.contains_key(path));
-        let relay_count = self.topology.directory().relays.len();
         let is_exhaustive = class == Class::Control && self.exhaustive_topics.contains(&topic);
         let mut rounds = plan.list_rounds(
             &paths,
             &pending_paths,
-            relay_count,
+            (class, count_replicas(self.topology.directory())),
             state.repetition_time,
             is_exhaustive,
         );
@@ -343,13 +343,15 @@ impl Reconciler {
         {
             plan.request_upload(path, may_upload, &mut self.rng, now);
         }
-        let confirmation_time = plan.find_confirmation_time(self.topology.directory().relays.len());
+        let set_size = count_replicas(self.topology.directory());
+        let (quorum_time, is_complete) =
+            (plan.find_quorum_time(set_size), plan.is_complete(set_size));
         if round.is_outdated {
             plan.invalidate(|connection| connection == path.connection);
         } else {
             self.unsettled.remove(&(topic, class));
         }
-        self.reports.push(Report::Finished { topic, class, path, confirmation_time });
+        self.reports.push(Report::Finished { topic, class, path, quorum_time, is_complete });
         // A missing secret shows only once a message waits for it.
         if class != Class::Control && round.has_differences() {
             self.request_wraps(store, topic)?;

@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use super::plan::{Plan, RoundRequest};
 use super::task::TaskId;
 use crate::backoff::Backoff;
+use crate::evidence::Evidence;
 use crate::path::{Path, ReplicaRole};
 use crate::store::{SyncStore, SyncTime, TopicInterest, TopicMode};
 use crate::{ConnectionId, Time};
@@ -48,7 +49,8 @@ pub(super) struct Round {
     pub replica_fingerprint: Option<Fingerprint>,
     /// Whether the connection has asked for a new round since this one started.
     pub is_outdated: bool,
-    pub is_replica_complete: bool,
+    /// What holds for all answers of its replica.
+    pub evidence: Evidence,
     /// When an answer last led to a further task.
     pub difference_time: Option<Time>,
     /// Whether its path has left a query unanswered. It continues, but nothing relies on it.
@@ -84,7 +86,7 @@ impl Round {
             is_exact: true,
             replica_fingerprint: None,
             is_outdated: false,
-            is_replica_complete: true,
+            evidence: Evidence::FULL,
             difference_time: None,
             is_stalled: false,
             has_surplus: false,
@@ -108,8 +110,8 @@ impl Round {
         match self.role {
             ReplicaRole::Primary => {
                 has_imports
-                    || self.is_replica_complete
-                    || !plan.has_complete_path(self.path.connection)
+                    || self.evidence.is_caught_up()
+                    || !plan.has_caught_up_path(self.path.connection)
             }
             ReplicaRole::ActiveFallbackReplica => {
                 has_imports || self.request.requested_epoch.is_some()

@@ -13,6 +13,7 @@ mod long_events;
 mod orphans;
 mod overload;
 mod publishing;
+mod quorums;
 mod reconnect;
 mod sealing;
 mod store;

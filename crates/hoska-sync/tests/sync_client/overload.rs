@@ -83,15 +83,18 @@ fn history_that_an_overloaded_fallback_replica_refuses_is_not_retried() {
 
 #[test]
 fn relay_that_refuses_connections_is_dialed_every_six_seconds() {
-    let (mut world, history) = (World::new(5), History::new(1, 10));
-    world.add_sender(&history);
-    for relay in &mut world.relays[..2] {
-        (relay.is_silent, relay.is_port_closed) = (true, true);
+    // With a read quorum, the failed relays share that rate.
+    for (failed_count, expected_count) in [(2, 10), (3, 3 * 10)] {
+        let (mut world, history) = (World::new(5), History::new(1, 10));
+        world.add_sender(&history);
+        for relay in &mut world.relays[..failed_count] {
+            (relay.is_silent, relay.is_port_closed) = (true, true);
+        }
+        world.run_for(2 * PROMISE);
+        world.traffic.clear();
+        world.run_for(Duration::from_secs(60));
+        assert_eq!(world.traffic["Connect"].0, expected_count);
     }
-    world.run_for(2 * PROMISE);
-    world.traffic.clear();
-    world.run_for(Duration::from_secs(60));
-    assert_eq!(world.traffic["Connect"].0, 2 * 10);
 }
 
 /// Repeats the requests for a missing event as the engine does.

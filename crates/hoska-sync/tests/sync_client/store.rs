@@ -6,6 +6,7 @@ use std::time::Duration;
 use hoska_base::Error;
 use hoska_group::{RevocationInbox, UserLog};
 use hoska_sync::Time;
+use hoska_sync::binding::{BindingStore, UnboundEvent};
 use hoska_sync::store::{
     Changes, LookupOutcomes, Presence, Request, SyncStore, SyncTime, TopicInterest, TopicMode,
     Upload, UploadPosition, UploadReport,
@@ -24,11 +25,13 @@ pub struct MemoryStore {
     pub events: BTreeMap<EventId, (Envelope, Time)>,
     pub duplicate_count: usize,
     pub unsaved: BTreeMap<UploadPosition, Envelope>,
+    pub unbound_events: BTreeMap<EventId, Envelope>,
     pub last_refusal: Option<Refusal>,
     pub refused_positions: BTreeSet<UploadPosition>,
     /// The most receipts that a report has had for each upload.
     pub receipt_counts: BTreeMap<UploadPosition, usize>,
     pub synced_topics: BTreeSet<Topic>,
+    pub partial_topics: BTreeSet<Topic>,
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub resume_time: SyncTime,
     pub are_relays_unreachable: bool,
@@ -59,10 +62,12 @@ impl MemoryStore {
             events: BTreeMap::new(),
             duplicate_count: 0,
             unsaved: BTreeMap::new(),
+            unbound_events: BTreeMap::new(),
             last_refusal: None,
             refused_positions: BTreeSet::new(),
             receipt_counts: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
+            partial_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
             resume_time: SyncTime::ZERO,
             are_relays_unreachable: false,
@@ -118,6 +123,13 @@ impl MemoryStore {
         self.changes.imported_topics.insert(envelopes[0].topic());
     }
 
+    /// Queues `events` as those of an exclusion.
+    pub fn queue_exclusion(&mut self, events: &[Envelope]) {
+        self.queue_uploads(events);
+        self.unbound_events.extend(events.iter().map(|event| (event.id(), event.clone())));
+        self.changes.has_unbound_events = true;
+    }
+
     pub fn queue_uploads(&mut self, envelopes: &[Envelope]) {
         self.store_events(envelopes);
         for envelope in envelopes {
@@ -142,6 +154,21 @@ impl MemoryStore {
         } else {
             Ok(())
         }
+    }
+}
+
+impl BindingStore for MemoryStore {
+    fn list_unbound_events(&mut self) -> Result<Vec<UnboundEvent>, Error> {
+        let to_event = |(&id, event): (_, &Envelope)| {
+            let may_publish = self.unsaved.values().all(|other| other.id() != id);
+            UnboundEvent { id, topic: event.topic(), epoch: event.header().epoch, may_publish }
+        };
+        Ok(self.unbound_events.iter().map(to_event).collect())
+    }
+
+    fn record_binding_events(&mut self, ids: &[EventId]) -> Result<(), Error> {
+        self.unbound_events.retain(|id, _| !ids.contains(id));
+        Ok(())
     }
 }
 
@@ -224,6 +251,13 @@ impl SyncStore for MemoryStore {
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
         self.synced_topics.remove(&topic);
         self.synced_topics.extend(is_synced.then_some(topic));
+    }
+
+    fn set_control_partial(&mut self, topic: Topic, is_partial: bool) {
+        match is_partial {
+            true => self.partial_topics.insert(topic),
+            false => self.partial_topics.remove(&topic),
+        };
     }
 
     fn read_clock(&mut self) -> SyncTime {

@@ -262,6 +262,10 @@ impl World {
         self.find_relay(self.get_connectivity(device).edge.unwrap())
     }
 
+    pub fn get_relay_id(&self, index: usize) -> RelayId {
+        self.relays[index].key.public_key()
+    }
+
     pub fn find_relay(&self, id: RelayId) -> usize {
         self.relays.iter().position(|relay| relay.key.public_key() == id).unwrap()
     }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use hoska_device::model::{EventId, EventState, Missing, Status};
+use hoska_device::model::{EventId, EventState, Missing, PendingExclusion, Status};
 use hoska_device::{Device, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,6 +17,13 @@ use crate::Error;
 pub struct MissingList {
     /// The root causes.
     pub missing: Vec<Missing>,
+}
+
+/// The exclusions that are not binding yet.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingExclusionList {
+    /// Oldest first.
+    pub exclusions: Vec<PendingExclusion>,
 }
 
 /// The expired events that the device did not merely carry.
@@ -38,6 +45,7 @@ pub struct EventStatus {
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_status))
+        .routes(routes!(list_pending_exclusions))
         .routes(routes!(list_missing))
         .routes(routes!(count_own_expired))
         .routes(routes!(get_event_state))
@@ -47,6 +55,15 @@ pub(super) fn build_routes() -> Routes {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn get_status(State(device): State<Device>) -> Result<Json<Status>, Error> {
     Ok(Json(device.call(Engine::get_status).await?))
+}
+
+/// Lists this device's removals, revocations and resets that too few relays have confirmed.
+#[utoipa::path(get, path = "/v1/pending-exclusions", responses((status = OK, body = PendingExclusionList)))]
+async fn list_pending_exclusions(
+    State(device): State<Device>,
+) -> Result<Json<PendingExclusionList>, Error> {
+    let exclusions = device.call(Engine::list_pending_exclusions).await?;
+    Ok(Json(PendingExclusionList { exclusions }))
 }
 
 /// Lists the events and keys that held events wait for.

@@ -259,6 +259,37 @@ fn relays_are_replaced_under_load() {
 }
 
 #[test]
+fn removal_that_only_fallback_replicas_have_saved_is_pending_until_a_write_quorum_returns() {
+    let mut fixture = Fixture::start(6);
+    let (alice, bob) = (fixture.start_user("alice", ONLINE), fixture.start_user("bob", ONLINE));
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    bob.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    let primaries = &rank_relay_indexes(&fixture, group_id)[..PRIMARY_COUNT];
+    fixture.kill_relays(primaries);
+
+    alice.remove_member(group_id, bob.get_user_id(), None).unwrap();
+    alice.wait_until_all_saved();
+    bob.wait_for_membership(group_id, false, TIMEOUT).unwrap();
+    assert_eq!(alice.get_status().unwrap().pending_exclusions, 1);
+    fixture.restart_relays(&primaries[..2]);
+    wait_until("the removal is binding", || alice.get_status().unwrap().pending_exclusions == 0);
+}
+
+#[test]
+fn revocation_and_reset_become_binding() {
+    let fixture = Fixture::start(6);
+    let (alice, bob) = (fixture.start_user("alice", ONLINE), fixture.start_user("bob", ONLINE));
+    let [phone, _laptop] = ["phone", "laptop"].map(|name| fixture.link_sibling(&alice, name));
+    let group_id = alice.create_group_with("Shelter", &[&bob]);
+    bob.wait_for_membership(group_id, true, TIMEOUT).unwrap();
+    let is_binding = || alice.get_status().unwrap().pending_exclusions == 0;
+    alice.revoke_device(phone.get_device_id()).unwrap();
+    wait_until("the revocation is binding", is_binding);
+    alice.reset_devices(fixture.get_recovery_key("alice"), Vec::new()).unwrap();
+    wait_until("the reset is binding", is_binding);
+}
+
+#[test]
 fn single_relay_delivers_without_reporting_saved() {
     let mut fixture = Fixture::start(3);
     let (alice, bob) = (fixture.start_user("alice", ONLINE), fixture.start_user("bob", ONLINE));
