@@ -1,6 +1,6 @@
 # A file whose upload resumed after the loss of its relays' disks was `saved` without its first chunks
 
-A lead of the operator's tools, rank 1. Status: partly fixed.
+A lead of the operator's tools, rank 1. Status: fixed, except for a rollback.
 
 **Found by** an independent tester (a model), by reading. With a script, the reader got 522 of 1,024 chunks of a file that had just become `saved`.
 
@@ -17,7 +17,15 @@ with fewer than two is uploaded again.
 
 **Cost.** One list of the group's chunks, about 12 bytes each, per path and connection during an upload.
 
-**What remains.** The receipts still count if the upload ends before a comparison with a complete holder, or if all disks with the chunks are lost while the sender keeps its connections to other relays.
-Closing that needs the disk's identity in each receipt, which changes the protocol.
+**What remained.** The receipts still counted if the upload ended before a comparison with a complete holder, or if all disks with the chunks were lost while the sender kept its connections to other relays.
 
-**Test.** `operator/resumed_file_is_saved_without_its_lost_chunks`.
+**Second fix.** Each relay store draws a `store-id` when its log is empty, and every receipt signs it. A file is saved only when the same two stores have signed for all its events.
+
+| Rejected | Why |
+|---|---|
+| A new ID at each start of the relay | It would cover rollbacks too, and need no file. But a rolling restart would repeat every unfinished upload, and one of 16 MiB takes 45 minutes on 2G. |
+| A stored receipt without an ID matches any store | That leaves the bug for uploads that span the upgrade. Such receipts match each other, so only a file that is half uploaded at the upgrade repeats its first half. |
+
+**What remains.** A snapshot keeps its ID, so a rollback of two relays during one upload is found only by the comparison.
+
+**Tests.** `operator/resumed_file_is_saved_without_its_lost_chunks`, and `receipts_from_a_replaced_disk_do_not_add_up_with_those_of_its_successor` in the engine's tests.
