@@ -193,8 +193,7 @@ impl Links {
         let is_last_resort = |entry: &RelayEntry| {
             entry.is_draining
                 || iter_links(entry.id).next().is_some()
-                || (!self.unreachable.lacks_quorum
-                    && self.iter_reported_relays().any(|id| *id == entry.id))
+                || (has_edge && !self.unreachable.lacks_quorum && self.is_reported(&entry.id, now))
         };
         let queued_count = self.list_attempts(Phase::Accepted).len();
         self.dialer.select_relay(need, queued_count, is_usable, is_last_resort, now)

@@ -156,6 +156,12 @@ impl Links {
         self.get_trial_timeout(PROBE_ROUND_TRIP_COUNT).max(ATTEMPT_STAGGER) + self.get_queue_delay()
     }
 
+    /// Returns whether a connection that still responds has reported `relay`.
+    pub(super) fn is_reported(&self, relay: &RelayId, now: Time) -> bool {
+        self.iter_subscribed()
+            .any(|(_, link)| link.is_responsive(now) && !link.reaches_relay(relay))
+    }
+
     fn is_reached(&self, relay: &RelayId, now: Time) -> bool {
         self.iter_subscribed().any(|(_, link)| {
             link.phase == Phase::Welcomed && link.is_responsive(now) && link.reaches_relay(relay)

@@ -193,8 +193,14 @@ impl Reconciler {
         let is_open = |connection| routes.iter().any(|route| route.connection == connection);
         if !self.topology.routes().iter().all(|route| is_open(route.connection)) {
             self.table.retain_connections(is_open);
+            // A silent connection has had seconds to be replaced, and has audited nothing meanwhile.
+            let is_unaudited = routes.len() == 1
+                && self.routes().iter().any(|old| !old.is_responsive && !is_open(old.connection));
             for topic in self.topics.values_mut() {
                 topic.retain_connections(is_open, &mut self.rng, now);
+                if is_unaudited {
+                    topic.repetition_time = now;
+                }
             }
         }
         self.table.latency.local_delay = local_delay;
