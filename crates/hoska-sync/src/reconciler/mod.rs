@@ -424,7 +424,11 @@ impl Reconciler {
         self.last_advance_time = now;
         let groups = store.get_groups_with_drafts();
         let inbox = (!groups.is_empty()).then(|| store.get_inbox());
-        self.preferred_topics = groups.iter().copied().chain(inbox).collect();
+        let topics = BTreeSet::from_iter(groups.iter().copied().chain(inbox));
+        let previous_topics = std::mem::take(&mut self.preferred_topics);
+        // Their rounds so far may lack a quorum.
+        topics.difference(&previous_topics).for_each(|topic| self.wake_topic(*topic));
+        self.preferred_topics = topics;
         self.run_backstop(now);
         self.process_deferred(store, now)?;
         self.record_denials(store);

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hoska_wire::{Class, Epoch};
+use hoska_wire::Epoch;
 use rand::rngs::StdRng;
 
 use super::topic::Round;
@@ -49,6 +49,15 @@ impl RoundRequest {
     fn get_time(&self) -> Option<Time> {
         if self.is_due { Some(Time::ZERO) } else { self.upload_time }
     }
+}
+
+/// What the rounds of a class must show.
+#[derive(Clone, Copy)]
+pub(super) struct Goal {
+    /// The size of the replica set.
+    pub set_size: usize,
+    /// Whether drafts wait for a read quorum. Otherwise its lack adds no load to busy replicas.
+    pub needs_quorum: bool,
 }
 
 #[derive(Default)]
@@ -142,13 +151,15 @@ impl Plan {
         &self,
         paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
-        (class, set_size): (Class, usize),
+        Goal { set_size, needs_quorum }: Goal,
         repetition_time: Time,
         is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
-        let expected_paths = self
-            .iter_finished(|evidence, _| evidence.has_quorum && evidence.is_caught_up())
-            .chain(pending_paths.iter().copied());
+        let is_sufficient: fn(Evidence, bool) -> bool = match needs_quorum {
+            true => |evidence, _| evidence.is_caught_up() && evidence.has_quorum,
+            false => |evidence, _| evidence.is_caught_up(),
+        };
+        let expected_paths = self.iter_finished(is_sufficient).chain(pending_paths.iter().copied());
         let is_new = |path| !matches!(self.outcomes.get(&path), Some(Outcome::Finished { .. }));
         let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
         let is_caught_up = has_independent_paths(expected_paths.clone(), set_size);
@@ -193,7 +204,7 @@ impl Plan {
             let used_paths = self.outcomes.keys().chain(pending_paths);
             let shared_count: usize = used_paths.map(|other| path.count_shared(*other)).sum();
             // Any replica of the set can read a quorum, so one primary replica suffices for sealing.
-            let delays_quorum = class == Class::Control && !would_confirm(path);
+            let delays_quorum = needs_quorum && !would_confirm(path);
             let preference = (delays_quorum, role, retry_time, !would_confirm(path), shared_count);
             let rank = (!request.is_due, last_time, preference);
             rounds.push((rank, path, time.max(retry_time)));

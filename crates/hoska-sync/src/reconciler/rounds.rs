@@ -7,7 +7,7 @@ use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, EventId, Topic};
 
 use super::dispatch::{MAX_HEDGE_DELAY, list_paths};
-use super::plan::RoundRequest;
+use super::plan::{Goal, RoundRequest};
 use super::task::{Fetch, RoundKey, Task, Work};
 use super::topic::{ClassState, Round};
 use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
@@ -143,7 +143,10 @@ impl Reconciler {
         let mut rounds = plan.list_rounds(
             &paths,
             &pending_paths,
-            (class, count_replicas(self.topology.directory())),
+            Goal {
+                set_size: count_replicas(self.topology.directory()),
+                needs_quorum: class == Class::Control && self.is_preferred(topic),
+            },
             state.repetition_time,
             is_exhaustive,
         );
