@@ -24,12 +24,12 @@ impl Evidence {
     pub fn evaluate(coverage: Coverage, directory: &Directory) -> Self {
         let Coverage { directory_version, replicas, completeness } = coverage;
         let set_size = count_replicas(directory);
-        let mut quorum = Quorums::for_set_size(set_size).read;
-        // No read quorum of three survives a failure. The device then dials the third replica, and
-        // listens there if it responds.
-        if set_size == PRIMARY_COUNT && completeness == Completeness::Complete {
-            quorum -= 1;
-        }
+        // No read quorum of three survives a failure. Two disjoint paths then still reach two of the
+        // replicas, and the device dials the third, and listens there if it responds.
+        let quorum = match (set_size, completeness) {
+            (PRIMARY_COUNT, Completeness::Complete) => 1,
+            _ => Quorums::for_set_size(set_size).read,
+        };
         let has_quorum = directory_version == directory.version && replicas.len() >= quorum;
         Self { has_quorum, completeness }
     }
