@@ -113,10 +113,7 @@ impl Transaction<'_> {
             self.limit_work_delay(SECRET_WAIT_INTERVAL);
             return Ok(());
         }
-        if progress > SyncProgress::FilesOnly
-            && attempt_count < MAX_KEY_WAIT_COUNT
-            && self.gate.has_roots(topic, ConditionKind::CONTROL_KEY..=ConditionKind::SECRET)?
-        {
+        if progress > SyncProgress::FilesOnly && self.awaits_keys(topic, attempt_count)? {
             return self.postpone_review(topic);
         }
         if progress > SyncProgress::FilesOnly && self.look_up_dropped_users(topic)? {
@@ -266,9 +263,11 @@ impl Transaction<'_> {
 
     /// Returns true if this device's review is due, and ratifies unless it has to wait for a key.
     pub(crate) fn is_about_to_ratify(&mut self, group: &Group) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM reviews WHERE topic = ?1 AND is_due
+        let query = "SELECT attempt_count FROM reviews WHERE topic = ?1 AND is_due
                      AND NOT EXISTS (SELECT 1 FROM deferred_ratifications WHERE topic = ?1)";
-        if !self.gate.has_row(query, [group.id().0])? {
+        let attempt_count = self.gate.query_optional(query, [group.id().0], |row| row.get(0))?;
+        let Some(attempt_count) = attempt_count else { return Ok(false) };
+        if self.awaits_keys(group.id(), attempt_count)? {
             return Ok(false);
         }
         let (user, rejected) = (self.get_user_id()?, self.list_rejected_changes(group.id())?);
@@ -283,6 +282,12 @@ impl Transaction<'_> {
             Some(log) => !group.is_live_with_log(author, &log),
             None => !group.is_live(author),
         })
+    }
+
+    /// Returns whether a review that was postponed `attempt_count` times waits for missing keys.
+    fn awaits_keys(&mut self, topic: Topic, attempt_count: u32) -> Result<bool, Error> {
+        Ok(attempt_count < MAX_KEY_WAIT_COUNT
+            && self.gate.has_roots(topic, ConditionKind::CONTROL_KEY..=ConditionKind::SECRET)?)
     }
 
     fn postpone_review(&mut self, topic: Topic) -> Result<(), Error> {
