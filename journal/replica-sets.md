@@ -79,6 +79,21 @@ With one pass, an empty disk counted only after it had copied the messages, and 
 quorum until then. Control events now go first. The sender also keeps what it has scanned across directories, so a revocation no longer
 rescans every topic on every link.
 
+## Cost of six copies
+
+Bytes per control event of 497 bytes, on 12 relays in three zones, in the deterministic cluster of `tests/core`. The edges take turns, nobody
+subscribes, and idle traffic is subtracted. The first row is the same code with `REPLICA_COUNT = 3`.
+
+| | Stored | Between relays, at 10 events/s | At 300 events/s |
+|---|---|---|---|
+| Three copies | 1,539 | 2,138 | 2,177 |
+| **Six copies** | 3,078 | 5,558 | 5,514 |
+| Six copies, offered only once a second | 3,078 | 5,333 | 4,052 |
+
+Traffic grows 2.6-fold and not 2-fold, because 30 pairs of replicas confirm each event instead of six. Offering after 50 ms costs up to 36% more. We keep it, because
+a removal then passes a dishonest edge at once, an invitation reaches its inbox in that time, and a quorum read needs a pull only during those 50 ms.
+Messages cost what they did. The device gets six receipts of 108 bytes instead of three.
+
 ## What went wrong
 
 **Waiting for the third of three.** A comparison waited up to 1 s for the watermark of a relay behind a saturated uplink, whose heartbeats still
