@@ -18,6 +18,7 @@ mod overload;
 mod partitions;
 mod quorums;
 mod random_faults;
+mod random_quorums;
 mod replication;
 mod retention;
 mod saving;
