@@ -94,6 +94,16 @@ Traffic grows 2.6-fold and not 2-fold, because 30 pairs of replicas confirm each
 a removal then passes a dishonest edge at once, an invitation reaches its inbox in that time, and a quorum read needs a pull only during those 50 ms.
 Messages cost what they did. The device gets six receipts of 108 bytes instead of three.
 
+## Checks
+
+The model in `crates/hoska-wire/tests` checks the rules, and `tests/core/random_quorums.rs` the real relays: cuts that are no partition, restarts, added and
+drained relays, beside one dishonest relay or one wiped disk. In 240 further seeds, none of 13,798 answers with a read quorum missed a binding event, and every
+set recovered. Eleven mutations, such as skipping the pull, the recovery or each way of transfer, each fail a directed test. The random test caught only the
+first of the four that we tried on it, so it does not replace those.
+
+Nine relays of release 0.2.0 were killed with events on two fallbacks only, and restarted with this code. With those two killed again, a new member got every message.
+`tests/core/upgrade.rs` repeats the move from the logs of such a run.
+
 ## What went wrong
 
 **Waiting for the third of three.** A comparison waited up to 1 s for the watermark of a relay behind a saturated uplink, whose heartbeats still
