@@ -111,6 +111,11 @@ trickled in. Devices took that for the path's latency and kept reading through t
 failed for 17 of 40 seeds, from 0. A replica now measures each peer's watermark delay and skips one that is as slow as a silent one: 0 of 40.
 A flag on the queries that need a quorum would keep all other comparisons from waiting, but makes the first draft after a connection take another round.
 
+**New relays hid saved events.** A tester (a model) saved a message on two replicas, stopped those, and added six relays. That moved both beyond the ninth rank, the primaries became
+`Complete`, and a cutoff became final without the message in 10 of 24 groups. The transfer covered only binding events, whose quorum is large; we had dismissed the same case for saved ones as rare, although
+adding relays is how an operator reacts to an outage. After a change, every relay now counts as a candidate until the partition has been complete once. Keeping only the earlier candidates would be more available,
+but a new primary does not know them. While two relays are down, a change therefore leaves answers at `CaughtUp`, which suffices for sealing.
+
 **Slow disks now delay rounds.** A replica must store a competing key before it answers. With two of three disks at 700 ms per commit, nine of 14 senders
 paused for one commit at a rotation. Before, such a replica answered at once without the key. Our first guess, that the first round of the idle senders was to blame, was wrong.
 

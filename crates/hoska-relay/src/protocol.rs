@@ -162,6 +162,9 @@ pub(crate) struct Transfer {
     pub current: TransferredSets,
     /// The value of `current` when the relay adopted its directory's settings.
     pub previous: TransferredSets,
+    /// The primary partitions, under the settings of `current`, of which the store also has every
+    /// event that was only saved under earlier ones. Any relay may have had those.
+    pub saved: PartitionSet,
 }
 
 /// The part of a [`Transfer`] for the settings of one directory.

@@ -282,15 +282,15 @@ impl Replica {
     }
 
     fn set_eligibility(&mut self, eligibility: Eligibility) -> Result<()> {
-        let previous = std::mem::replace(&mut self.eligibility, eligibility).transfer.current;
-        let current = eligibility.transfer.current;
-        if previous == current {
+        let previous = std::mem::replace(&mut self.eligibility, eligibility).transfer;
+        let Transfer { current, saved, .. } = eligibility.transfer;
+        if previous == eligibility.transfer {
             return Ok(());
         }
         self.writer.set_transfer(&eligibility.transfer);
         // A peer may rely on the new claim only once it has copied what is stored now.
-        self.await_changes(match previous.settings_id == current.settings_id {
-            true => current.partitions - previous.partitions,
+        self.await_changes(match previous.current.settings_id == current.settings_id {
+            true => (current.partitions - previous.current.partitions) | (saved - previous.saved),
             false => PartitionSet::ALL,
         })
     }

@@ -311,6 +311,10 @@ fn empty_disk_takes_a_finished_transfer_from_the_other_replicas() {
         cluster.restart_with_storage(replica, MemoryStorage::default());
         cluster.run_seconds(2);
         assert!(has_read_quorum(&mut cluster, replica, &group));
+        assert_eq!(
+            check_reads(&mut cluster, ranking[0], &group, 1).completeness,
+            Completeness::Complete
+        );
     }
 }
 
@@ -342,4 +346,30 @@ fn set_of_three_waits_only_once_for_a_replica_behind_a_long_queue() {
         assert_eq!(check_reads(&mut cluster, ranking[0], &group, 1).replicas, (0..2).collect());
         assert!((cluster.now - start_time).as_millis() <= max_delay_ms);
     }
+}
+
+#[test]
+fn added_relays_do_not_make_answers_complete_without_an_event_that_two_failed_ones_have_saved() {
+    let mut cluster = Cluster::start(6);
+    let groups = Vec::from_iter((0..8).map(|seed| cluster.create_group(seed)));
+    cluster.isolate_relays(&[4, 5]);
+    cluster.run_seconds(3);
+    for group in &groups {
+        cluster.save_events(4, &[group.create_message()]);
+    }
+    [4, 5].into_iter().for_each(|index| cluster.kill_relay(index));
+    cluster.cuts.clear();
+    cluster.add_relays(8, Limits::default());
+    let list_levels = |cluster: &mut Cluster| {
+        cluster.run_seconds(12);
+        BTreeSet::from_iter(groups.iter().map(|group| {
+            cluster
+                .run_query(0, group.topic, Replica::Any, build_read(Class::Message))
+                .coverage
+                .completeness
+        }))
+    };
+    assert_eq!(list_levels(&mut cluster).last(), Some(&Completeness::CaughtUp));
+    [4, 5].into_iter().for_each(|index| cluster.restart_relay(index));
+    assert_eq!(list_levels(&mut cluster), [Completeness::Complete].into());
 }

@@ -2,7 +2,8 @@
 //!
 //! The only evidence is the [`CopyReport`] of each other relay. A report stays valid while this relay
 //! reaches that one and stores what is published. After any gap it requests a new one. An unreachable
-//! relay matters only in the partitions that it is a candidate of. Nothing here is stored, because a
+//! relay matters only in the partitions that it is a candidate of, and in those whose saved events
+//! have not been transferred since the directory last changed. Nothing here is stored, because a
 //! stored claim would be rolled back along with the disk.
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use hoska_wire::RelayId;
 use hoska_wire::coverage::Completeness;
 use hoska_wire::placement::{PRIMARY_COUNT, Partition};
 
-use super::eligibility::EligibilityTracker;
+use super::eligibility::{EligibilityTracker, MIN_WITNESS_COUNT};
 use crate::context::DirectoryAgreement;
 use crate::endpoint::Time;
 use crate::message::Eligibility;
@@ -98,6 +99,10 @@ struct Evidence {
     changing: PartitionSet,
     /// A candidate is [`Source::required`].
     interrupted: PartitionSet,
+    /// A relay that may have been a candidate under earlier settings is required.
+    interrupted_transfer: PartitionSet,
+    /// The other primary replicas that have [`Transfer::saved`] and are copied.
+    witnesses: PartitionCounts,
     /// A relay was copied only while it had an unread range.
     unread: PartitionSet,
     /// Another primary replica is reachable.
@@ -242,10 +247,13 @@ impl CatchUp {
             if peers.state().can_store() { self.roles.replica } else { PartitionSet::default() };
         let available = stored - evidence.interrupted;
         self.complete = (available & self.roles.primary & (counting | self.established))
+            - evidence.interrupted_transfer
             - evidence.missing.select_at_least(2)
             - (evidence.missing.select_at_least(1) - dispensable);
         self.established = self.established | self.complete;
         self.verified = self.complete - evidence.unverified.select_at_least(2) - evidence.unread;
+        let witnessed = evidence.witnesses.select_at_least(MIN_WITNESS_COUNT) & self.roles.primary;
+        self.tracker.record_saved_transfer(self.verified | witnessed);
         // Only the other primary replicas can restore the messages of a lost disk.
         let recovered = counting - (self.roles.primary - self.established - evidence.restored);
         self.caught_up = (available & recovered) - evidence.lagging;
@@ -256,10 +264,22 @@ impl CatchUp {
 
     fn collect_evidence(&self, peers: &Peers, now: Time) -> Evidence {
         let (mut evidence, absent) = (Evidence::default(), Source::default());
+        let untransferred = self.roles.primary - self.tracker.eligibility().transfer.saved;
         for (id, roles) in self.topology.iter_other_relays(self.id) {
             let source = self.sources.get(id).unwrap_or(&absent);
+            // A change of the directory can move the only copies of an event to any rank.
+            let candidate = roles.candidate | untransferred;
+            let transfer = source.report.as_ref().map(|report| &report.transfer);
+            let transfer =
+                transfer.filter(|it| it.current.settings_id == self.topology.settings_id());
             let (missing, unverified) = if peers.is_reachable_without_gap(id, now) {
-                let missing = self.roles.replica - source.current;
+                // Under its earlier directory, a relay may still save events where nobody would look.
+                let outdated = if transfer.is_some() {
+                    PartitionSet::default()
+                } else {
+                    untransferred - roles.candidate
+                };
+                let missing = (self.roles.replica - source.current) | outdated;
                 let has_unread_range = source.report.as_ref().is_some_and(|it| it.has_unread_range);
                 let unverified =
                     if has_unread_range { PartitionSet::ALL } else { missing | source.stood_in };
@@ -268,13 +288,17 @@ impl CatchUp {
                 evidence.changing = evidence.changing | unverified;
                 (missing, unverified)
             } else {
-                (roles.candidate, roles.candidate | source.stood_in)
+                (candidate, candidate | source.stood_in)
             };
             evidence.missing.add(missing);
             evidence.unverified.add(unverified);
+            evidence.witnesses.add(
+                transfer.map(|it| it.saved).unwrap_or_default() & source.current & roles.primary,
+            );
+            evidence.interrupted_transfer =
+                evidence.interrupted_transfer | (source.required & untransferred);
             evidence.interrupted = evidence.interrupted | (source.required & roles.candidate);
-            evidence.unread =
-                evidence.unread | ((source.copied - source.verified) & roles.candidate);
+            evidence.unread = evidence.unread | ((source.copied - source.verified) & candidate);
             evidence.restored = evidence.restored | (source.copied & roles.primary);
         }
         evidence

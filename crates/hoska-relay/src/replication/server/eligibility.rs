@@ -25,7 +25,7 @@ use crate::topology::Topology;
 /// long one source fewer suffices, which tolerates either.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Of this many relays, one is honest.
-const MIN_WITNESS_COUNT: usize = 2;
+pub(super) const MIN_WITNESS_COUNT: usize = 2;
 /// The size of an earlier set is only a claim of its members, and a smaller size would let one
 /// dishonest relay form its quorum.
 const MIN_PREVIOUS_MEMBER_COUNT: usize = 3;
@@ -63,6 +63,11 @@ impl EligibilityTracker {
         self.eligibility
     }
 
+    /// Adds `partitions` to [`Transfer::saved`].
+    pub fn record_saved_transfer(&mut self, partitions: PartitionSet) {
+        self.eligibility.transfer.saved = self.eligibility.transfer.saved | partitions;
+    }
+
     /// Restarts the wait for a full quorum, which a relay without links could not have collected.
     pub fn record_first_link(&mut self, now: Time) {
         self.full_quorum_required_until = now + RECOVERY_TIMEOUT;
@@ -83,7 +88,8 @@ impl EligibilityTracker {
                 PartitionSet::default()
             },
         };
-        let transfer = Transfer { current, previous };
+        let saved = current.partitions & topology.get_roles(&self.id).primary;
+        let transfer = Transfer { current, previous, saved };
         self.eligibility = Eligibility { counting: PartitionSet::default(), transfer };
         self.sources.clear();
     }
