@@ -270,7 +270,7 @@ fn full_fallback_replicas_copy_nothing_to_the_next_ones_while_no_primary_is_reac
     fill_disks(&mut cluster, &ranking[3..5]);
     cluster.run_seconds(3);
     for &index in &ranking[5..] {
-        assert!(!cluster.read_stored_ids(index, group.topic).contains(&message[0].id()));
+        assert_eq!(cluster.get_status(index).event_count, group.control_events.len() as u64);
     }
     let device = cluster.connect_device(ranking[6]);
     cluster.devices[device].follow_topic(group.topic);
