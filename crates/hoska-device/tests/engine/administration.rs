@@ -134,7 +134,7 @@ fn link_waits_for_a_current_round() {
     check_change_is_hidden(|bob, _, _| drop(bob.link_sibling("laptop")));
 }
 
-/// An expected failure: K13 of the README's known issues. A removal never waits.
+/// An expected failure: a documented limit. A removal never waits.
 #[test]
 #[should_panic(expected = "the removed member has read the change")]
 fn removal_is_hidden_from_a_concurrently_removed_member() {

@@ -411,7 +411,7 @@ fn corrupt_photo_neither_panics_nor_grows() {
     }
 }
 
-/// An expected failure: K18 of the README's known issues.
+/// An expected failure: a documented limit.
 #[test]
 #[should_panic = "the position is sent"]
 fn photo_in_a_compressed_stream_of_a_pdf_is_refused() {

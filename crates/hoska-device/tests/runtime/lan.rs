@@ -132,7 +132,7 @@ async fn connected_peer_uploads_a_file_from_its_lan_for_a_remote_member() {
     send_file_across_a_connected_peer(true).await;
 }
 
-/// An expected failure of the README's known issues.
+/// An expected failure for a documented limit.
 #[tokio::test]
 #[should_panic(expected = "the acknowledgment from the LAN is missing")]
 async fn acknowledgment_crosses_a_connected_peer() {
@@ -181,7 +181,7 @@ async fn connected_peer_with_little_space_fetches_no_file_for_others() {
     wait_until(async || read_first_file(&ana, group, FILE_LENGTH).await).await;
 }
 
-/// An expected failure of the README's known issues.
+/// An expected failure for a documented limit.
 #[tokio::test]
 #[should_panic(expected = "the deleted file is missing")]
 async fn file_crosses_a_connected_peer_that_has_deleted_it() {

@@ -386,7 +386,7 @@ async fn interrupted_removal_binds_an_earlier_draft_after_a_restart() {
     assert_eq!(count_messages(&target, group).await, 1);
 }
 
-/// An expected failure of the README's known issues. The uplink may return with each peer.
+/// An expected failure for a documented limit. The uplink may return with each peer.
 #[tokio::test]
 #[should_panic(expected = "the draft is still queued")]
 async fn peer_that_connects_briefly_gets_a_draft_whose_attempts_have_failed() {
