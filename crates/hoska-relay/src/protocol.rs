@@ -123,7 +123,7 @@ pub(crate) enum PeerFrame {
 
     /// Asks for the page of the directory that starts at this revocation.
     DirectoryRequest(u32),
-    /// Answers each `CopyReport` with [`CopyReport::stood_in`], once it applies to every later query.
+    /// Answers each `CopyReport` with [`CopyReport::pending_fallback`], once it applies to every later query.
     CopyReportReceived,
 }
 
@@ -139,7 +139,7 @@ pub(crate) struct CopyReport {
     pub pending: PartitionSet,
     /// The partitions with unconfirmed events that the sender may have saved together with a
     /// fallback replica.
-    pub stood_in: PartitionSet,
+    pub pending_fallback: PartitionSet,
     /// True while the sender cannot read a part of its log, which may have events of any partition.
     pub has_unread_range: bool,
     /// `pending` covers what the sender stored when this last changed.

@@ -85,8 +85,8 @@ pub(super) struct Offers {
     has_new_control: bool,
     /// Whether the next offer does not wait for the maintenance interval.
     is_offer_due: bool,
-    /// See [`CopyReport::stood_in`].
-    stood_in: PartitionSet,
+    /// See [`CopyReport::pending_fallback`].
+    pending_fallback: PartitionSet,
     /// The peer's last request for reports.
     request_id: Option<PeerRequestId>,
     last_report: Option<CopyReport>,
@@ -108,7 +108,7 @@ impl Offers {
             reported_control: PartitionSet::ALL,
             has_new_control: false,
             is_offer_due: false,
-            stood_in: PartitionSet::default(),
+            pending_fallback: PartitionSet::default(),
             request_id: None,
             last_report: None,
         }
@@ -196,16 +196,16 @@ impl Offers {
             self.awaited_outstanding | (collect_partitions(outstanding) & partitions);
     }
 
-    /// Removes from `stood_in` the partitions of which the peer has copied all that it can.
-    fn update_stood_in(&mut self) {
-        if !self.stood_in.is_empty() {
+    /// Removes from `pending_fallback` the partitions of which the peer has copied all that it can.
+    fn update_pending_fallback(&mut self) {
+        if !self.pending_fallback.is_empty() {
             let new_changes = self.changes.keys().filter(|change| change.bucket.is_some());
             let outstanding = self.outstanding_changes.iter().map(|(change, _)| change);
             let unconfirmed =
                 collect_partitions(new_changes.chain(outstanding).chain(&self.awaited_changes));
             let unscanned =
                 self.interest.primary - (self.scan.scanned().control & self.scan.scanned().all);
-            self.stood_in = self.stood_in & (unconfirmed | unscanned);
+            self.pending_fallback = self.pending_fallback & (unconfirmed | unscanned);
         }
     }
 
@@ -386,11 +386,11 @@ impl Replica {
                 self.progress.mark_stale();
             }
         }
-        offers.update_stood_in();
+        offers.update_pending_fallback();
         offers.update_changed_control();
         if (offers.is_offer_due
             || !offers.awaited_changes.is_empty()
-            || !offers.stood_in.is_empty())
+            || !offers.pending_fallback.is_empty())
             && !has_failures
         {
             self.offer_changes_to(peer.id)?;
@@ -425,7 +425,7 @@ impl Replica {
                 .peers
                 .get_mut(&primary.id)
                 .filter(|it| !is_committed || !it.is_confirmed(topic));
-            offers.map(|offers| offers.stood_in.insert(get_partition(&topic))).is_some()
+            offers.map(|offers| offers.pending_fallback.insert(get_partition(&topic))).is_some()
         });
         for primary in &primaries {
             self.send_copy_report(primary.id);
@@ -437,8 +437,10 @@ impl Replica {
     /// Ends the reports of [`Self::report_fallback`] that no commit has followed.
     pub(super) fn report_copied_partitions(&mut self) {
         for id in self.list_peer_ids() {
-            if let Some(offers) = self.peers.get_mut(&id).filter(|it| !it.stood_in.is_empty()) {
-                offers.update_stood_in();
+            if let Some(offers) =
+                self.peers.get_mut(&id).filter(|it| !it.pending_fallback.is_empty())
+            {
+                offers.update_pending_fallback();
                 self.send_copy_report(id);
             }
         }
@@ -477,7 +479,7 @@ impl Replica {
             directory_version: self.topology.directory().version,
             scanned: *offers.scan.scanned(),
             pending: collect_partitions(&offers.awaited_changes) | offers.awaited_outstanding,
-            stood_in: offers.stood_in,
+            pending_fallback: offers.pending_fallback,
             has_unread_range: self.progress.has_unread_range,
             transfer: self.eligibility.transfer,
         };

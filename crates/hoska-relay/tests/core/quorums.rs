@@ -373,3 +373,19 @@ fn added_relays_do_not_make_answers_complete_without_an_event_that_two_failed_on
     [4, 5].into_iter().for_each(|index| cluster.restart_relay(index));
     assert_eq!(list_levels(&mut cluster), [Completeness::Complete].into());
 }
+
+/// An expected failure: completeness does not count unreachable relays beyond the ninth rank.
+#[test]
+#[should_panic(expected = "the answer is complete without a saved message")]
+fn answer_is_not_complete_without_a_message_that_the_last_two_relays_have_saved() {
+    let (mut cluster, group, ranking) = start_group(12);
+    cluster.isolate_relays(&ranking[10..]);
+    cluster.run_seconds(3);
+    cluster
+        .save_events(ranking[10], &[&group.control_events[..], &[group.create_message()]].concat());
+    let completeness = check_reads(&mut cluster, ranking[0], &group, 1).completeness;
+    assert!(
+        completeness < Completeness::Complete,
+        "the answer is complete without a saved message"
+    );
+}

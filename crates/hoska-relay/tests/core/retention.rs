@@ -658,3 +658,19 @@ fn messages_expire_while_relays_outside_their_replica_set_are_down() {
     cluster.run_seconds(4);
     check_stored(&mut cluster, &ranking[..3], &group, &[]);
 }
+
+/// An expected failure: a sweep does not wait for relays outside the replica set.
+#[test]
+#[should_panic(expected = "messages have expired")]
+fn longer_period_that_only_an_isolated_relay_has_keeps_the_messages() {
+    let mut cluster = Cluster::start(7);
+    enable_retention(&mut cluster);
+    let mut group = cluster.create_group(1);
+    let events = save_epoch(&mut cluster, &mut group);
+    let ranking = cluster.rank_relays(group.topic);
+    cluster.isolate_relays(&ranking[6..]);
+    cluster.publish_directory(ranking[6], |directory| directory.retention_seconds = Some(u32::MAX));
+    advance_days(&mut cluster, 36);
+    let event_count = cluster.get_status(ranking[0]).event_count;
+    assert_eq!(event_count, 3 + events.len() as u64, "messages have expired");
+}

@@ -129,8 +129,10 @@ fn hot_group_that_fills_an_edge_is_refused_and_a_quiet_group_is_not() {
     [0, 2].into_iter().for_each(|relay| run.apply(Step::SetCommitDuration(relay, 700)));
     while (0..FLOODER_COUNT).all(|device| run.count_overload_refusals(device) == 0) {
         // The round before a rotation waits until a slow replica has stored any competing key, so
-        // some senders only queue drafts for one commit. The second commit ends at 6,500 messages.
-        assert!(run.count_messages() < 6000, "the edge refuses nothing");
+        // some senders only queue drafts for one commit.
+        let sealed = (0..run.count_messages()).filter(|it| run.find_message_id(*it).is_some());
+        assert!(sealed.count() < 3000, "the edge refuses nothing");
+        assert!(run.count_messages() < 6000, "the senders seal too little");
         (0..FLOODER_COUNT).for_each(|device| _ = run.send(device));
         run.wait(3);
     }

@@ -66,7 +66,7 @@ struct Source {
     /// lack a saved event, but nothing more can be copied, so they do not delay readiness.
     verified: PartitionSet,
     /// That of the last report, whichever request it answers.
-    stood_in: PartitionSet,
+    pending_fallback: PartitionSet,
 }
 
 impl Source {
@@ -91,7 +91,7 @@ impl Source {
 struct Evidence {
     /// The relays that may have saved events and whose reports do not cover the partition.
     missing: PartitionCounts,
-    /// The same where a relay counts as missing while it has an unread range or has stood in.
+    /// The same where a relay counts as missing while it has an unread range or has signed as a fallback.
     unverified: PartitionCounts,
     /// A reachable relay is missing.
     lagging: PartitionSet,
@@ -163,7 +163,7 @@ impl CatchUp {
             self.tracker.record_first_link(now);
         }
         let source = self.sources.entry(id).or_default();
-        (source.stood_in, source.required) =
+        (source.pending_fallback, source.required) =
             (PartitionSet::default(), self.roles.primary - source.copied);
     }
 
@@ -178,7 +178,7 @@ impl CatchUp {
 
     pub fn record_report(&mut self, id: &RelayId, report: &CopyReport) {
         let Some(source) = self.sources.get_mut(id) else { return };
-        source.stood_in = report.stood_in;
+        source.pending_fallback = report.pending_fallback;
         if source.request_id == report.request_id {
             source.report = Some(*report);
             source.apply_report(*id, &self.roles, &mut self.tracker);
@@ -281,14 +281,17 @@ impl CatchUp {
                 };
                 let missing = (self.roles.replica - source.current) | outdated;
                 let has_unread_range = source.report.as_ref().is_some_and(|it| it.has_unread_range);
-                let unverified =
-                    if has_unread_range { PartitionSet::ALL } else { missing | source.stood_in };
+                let unverified = if has_unread_range {
+                    PartitionSet::ALL
+                } else {
+                    missing | source.pending_fallback
+                };
                 evidence.lagging = evidence.lagging | missing;
                 evidence.replicating = evidence.replicating | roles.primary;
                 evidence.changing = evidence.changing | unverified;
                 (missing, unverified)
             } else {
-                (candidate, candidate | source.stood_in)
+                (candidate, candidate | source.pending_fallback)
             };
             evidence.missing.add(missing);
             evidence.unverified.add(unverified);

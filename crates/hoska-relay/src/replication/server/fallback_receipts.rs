@@ -22,7 +22,7 @@ pub(crate) struct FallbackReceipts {
     report_counts: BTreeMap<Peer, ReportCounts>,
 }
 
-/// The reports with [`CopyReport::stood_in`] on one link.
+/// The reports with [`CopyReport::pending_fallback`] on one link.
 #[derive(Default)]
 struct ReportCounts {
     sent: u64,
@@ -54,7 +54,7 @@ impl FallbackReceipts {
 
     pub fn send_copy_report(&mut self, peers: &mut Peers, peer: Peer, report: Box<CopyReport>) {
         if let Some(counts) = self.report_counts.get_mut(&peer) {
-            counts.sent += u64::from(!report.stood_in.is_empty());
+            counts.sent += u64::from(!report.pending_fallback.is_empty());
         }
         peers.send_frame(peer, PeerFrame::CopyReport(report));
     }

@@ -135,7 +135,7 @@ impl ReplicaServer {
     }
 
     pub fn record_copy_report(&mut self, io: &mut Io, peer: Peer, report: &CopyReport) {
-        if !report.stood_in.is_empty() {
+        if !report.pending_fallback.is_empty() {
             io.peers.send_frame(peer, PeerFrame::CopyReportReceived);
         }
         self.catch_up.record_report(&peer.id, report);
