@@ -62,6 +62,11 @@ successor's composition if it had none. The composition's own search now covers 
 because a send consumes them. One key for the whole conversation, whatever the content, would delete `has_content`, but would silently drop the
 messages of a program that numbers its keys per group (`bugs/successor-is-merged-with-its-predecessor.md`).
 
+## Checked
+
+`web/tests/compositions.test.js` has the four cases and their variants; each fails at 74fb5d5. A script that is not kept ran 12 seeds of 45 random steps:
+typing and sending in two tabs, pausing, killing and restarting the device, and closing the tabs. Every pressed Send arrived once and unchanged, and no composition was left.
+
 ## Cost and limits
 
 - The port is predictable. Another local user could take it while the device is down, as with `--port`. The device then uses another port.

@@ -10,6 +10,7 @@ use hoska_device::model::*;
 use super::output::{Output, abbreviate_id};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Prints each alert when it begins. It returns if a request fails.
 pub fn watch_alerts(client: &Client, output: Output) {
@@ -61,9 +62,36 @@ fn list_alerts(client: &Client, groups: &[GroupSummary]) -> Result<Vec<String>, 
          for a new network file, and run `hoska set-network`."
             .to_owned()
     }));
+    alerts.extend(client.list_pending_exclusions()?.iter().map(format_pending_exclusion));
     let open_groups = groups.iter().filter(|group| !group.is_closed);
     alerts.extend(open_groups.flat_map(list_group_alerts).flatten());
     Ok(alerts)
+}
+
+fn format_pending_exclusion(exclusion: &PendingExclusion) -> String {
+    let PendingExclusion { kind, group_id, name, device_id, .. } = exclusion;
+    let group = String::from_iter(group_id.map(|id| abbreviate_id(id).to_string()));
+    let device = String::from_iter(device_id.map(|id| abbreviate_id(id).to_string()));
+    let (subject, target) = match kind {
+        ExclusionKind::Removal => (format!("removal of {name:?} from group {group}"), "that user"),
+        ExclusionKind::Revocation => (format!("revocation of device {device}"), "that device"),
+        ExclusionKind::Reset => ("reset of your devices".to_owned(), "the old devices"),
+    };
+    format!(
+        "the {subject} is PENDING. Until enough relays confirm it, others can still write to \
+         {target}. Keep `hoska device` running with a connection; `hoska status` shows when it is done."
+    )
+}
+
+/// Gives a connected device time to make its exclusions binding, so that no alert follows an
+/// ordinary one.
+pub fn wait_for_exclusions(client: &Client, output: Output) -> Result<(), Error> {
+    if !output.is_json() && client.get_connectivity()?.edge.is_some() {
+        let is_done = |status: &Status| status.pending_exclusions == 0;
+        // After a timeout, the alerts report what is pending.
+        let _ = client.wait_for_status("no exclusion is pending", EXCLUSION_TIMEOUT, is_done);
+    }
+    Ok(())
 }
 
 fn list_group_alerts(group: &GroupSummary) -> Vec<Option<String>> {

@@ -5,10 +5,10 @@ use hoska::Error;
 use hoska::api::devices::{DeviceList, LinkRequest, LinkResponse};
 use hoska::arguments::parse_name;
 use hoska::client::Client;
-use hoska_device::model::{DeviceId, Identity, LinkedDevice};
+use hoska_device::model::{DeviceId, LinkedDevice};
 use jiff::tz::TimeZone;
 
-use super::alerts::note_alerts;
+use super::alerts::{note_alerts, wait_for_exclusions};
 use super::connection::DataDirectory;
 use super::input::read_recovery_key;
 use super::lookup::find_unique;
@@ -41,8 +41,8 @@ pub enum DevicesCommand {
     },
     /// Revoke another device of the user in every group
     ///
-    /// It takes effect at once. The messages and members that the revoked device had saved stand once
-    /// this device has caught up.
+    /// This device obeys it at once, and it is pending for others until enough relays confirm it. The
+    /// messages and members that the revoked device had saved stand once this device has caught up.
     Revoke {
         #[command(flatten)]
         data_directory: DataDirectory,
@@ -87,6 +87,7 @@ impl DevicesCommand {
                     "A revocation can miss a group that only the lost device knew. If it was lost \
                      or stolen, also run `hoska devices reset`.",
                 );
+                wait_for_exclusions(&connection, output)?;
                 note_alerts(&connection, output)?;
                 output.print(&LinkResponse { device_id }, [format!("Revoked {device_id}")])
             }
@@ -100,6 +101,7 @@ impl DevicesCommand {
                     "Every snapshot or disk image of this device has its keys, and is kept too. If \
                      one is lost, run `hoska init --recover` in a new directory and reset there.",
                 );
+                wait_for_exclusions(&connection, output)?;
                 print_devices(&connection, output)
             }
         }
@@ -107,8 +109,8 @@ impl DevicesCommand {
 }
 
 fn print_devices(client: &Client, output: Output) -> Result<(), Error> {
-    let Identity { device_id: own_id, warning, .. } = client.get_identity()?;
-    warning.into_iter().for_each(|warning| output.print_note(format!("WARNING: {warning}")));
+    let own_id = client.get_identity()?.device_id;
+    note_alerts(client, output)?;
     let list = DeviceList { devices: client.list_devices()? };
     output.print(&list, list.devices.iter().map(|device| format_device(device, own_id)))
 }

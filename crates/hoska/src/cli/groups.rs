@@ -9,7 +9,7 @@ use hoska::arguments::parse_name;
 use hoska::client::Client;
 use hoska_device::model::*;
 
-use super::alerts::{note_alerts, note_group_alerts, note_group_remarks};
+use super::alerts::{note_alerts, note_group_alerts, note_group_remarks, wait_for_exclusions};
 use super::blockers::{BlockerCommand, format_blocker};
 use super::connection::{Connection, DataDirectory};
 use super::direct::note_other_direct_groups;
@@ -188,7 +188,8 @@ impl GroupCommand {
                 output.print(&Report { result: &group, selection }, format_details(&group))
             }
             Self::Remove { group, member } => group.apply_change(output, |client, group_id| {
-                client.remove_member(group_id, find_member(client, group_id, &member)?, None)
+                client.remove_member(group_id, find_member(client, group_id, &member)?, None)?;
+                wait_for_exclusions(client, output)
             }),
             Self::CancelAddition { group, user } => {
                 group.apply_change(output, |client, group_id| {

@@ -6,7 +6,7 @@ use hoska::api::groups::CreatedGroup;
 use hoska::{Error, ErrorCode};
 use hoska_device::model::{BlockerKind, GroupDetails, GroupId, NewGroup, Role, UserId};
 
-use super::alerts::note_alerts;
+use super::alerts::{note_alerts, wait_for_exclusions};
 use super::connection::Connection;
 use super::lookup::{find_member, find_user};
 use super::output::{Output, abbreviate_id};
@@ -23,6 +23,7 @@ pub fn remove_everywhere(connection: &Connection, user: &str, output: Output) ->
     }
     connection.note_pending_upload(output);
     output.print(&groups, lines)?;
+    wait_for_exclusions(connection, output)?;
     note_alerts(connection, output)?;
     let ids = Vec::from_iter(groups.remaining_group_ids.iter().map(GroupId::to_string));
     let message = format!("the user is still in these groups: {}", ids.join(", "));

@@ -1,12 +1,13 @@
 //! Names, roles, handovers, readmissions and resets.
 
-use hoska_device::model::{DeviceId, GroupId, LeaveOptions, Role, UserId};
+use hoska_device::model::{DeviceId, GroupId, LeaveOptions, PendingExclusion, Role, UserId};
 use ureq::http::Method;
 
 use super::Client;
 use crate::Error;
 use crate::api::administration::{GroupName, MemberRole, Readmission};
 use crate::api::devices::DeviceReset;
+use crate::api::events::PendingExclusionList;
 
 impl Client {
     /// Renames a group.
@@ -49,6 +50,11 @@ impl Client {
     pub fn readmit_users(&self, group_id: GroupId, user_ids: Vec<UserId>) -> Result<(), Error> {
         let path = format!("/v1/groups/{group_id}/readmit");
         self.0.send_json(Method::POST, &path, &Readmission { user_ids }).map(drop)
+    }
+
+    /// Lists this device's removals, revocations and resets that are not binding yet.
+    pub fn list_pending_exclusions(&self) -> Result<Vec<PendingExclusion>, Error> {
+        Ok(self.0.get::<PendingExclusionList>("/v1/pending-exclusions")?.exclusions)
     }
 
     /// Excludes every device of the user except this one and `kept_device_ids`.

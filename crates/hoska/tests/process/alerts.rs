@@ -2,7 +2,7 @@
 
 use hoska_device::model::*;
 
-use crate::support::command::{run_command, run_json};
+use crate::support::command::{run_command, run_json, run_with_input};
 use crate::support::{DeviceExt, Fixture, OFFLINE, ONLINE, wait_until};
 
 #[test]
@@ -165,4 +165,22 @@ fn mark_after_an_offline_removal_is_shown_as_provisional() {
     alice.import_from(&eve);
     let messages = run_command(&alice.data_directory, &["read", "Shelter"]).expect_success();
     assert!(messages.contains("that can change when an admin connects"), "{messages}");
+}
+
+#[test]
+fn offline_removal_and_reset_are_pending_until_relays_confirm_them() {
+    let fixture = Fixture::start(3);
+    let [mut alice, bob] = ["alice", "bob"].map(|name| fixture.start_user(name, OFFLINE));
+    alice.create_group_with("Shelter", &[&bob]);
+    let store = alice.data_directory.clone();
+    let removal = run_command(&store, &["group", "remove", "Shelter", "bob"]);
+    assert!(removal.stderr.contains("removal of \"bob\""), "{removal:?}");
+    let reset = run_with_input(&store, &["devices", "reset"], &fixture.get_recovery_key("alice"));
+    assert!(reset.stderr.contains("reset of your devices is PENDING"), "{reset:?}");
+    alice.seal_drafts();
+    assert_eq!(run_command(&store, &["status"]).stderr.matches("PENDING").count(), 2);
+    alice.restart(ONLINE).unwrap();
+    wait_until("nothing is pending", || {
+        !run_command(&store, &["status"]).stderr.contains("PENDING")
+    });
 }

@@ -122,7 +122,11 @@ testEachScreen("a roster is shown by name, and readmits only on request", async 
   await clickButton(page, "Add");
   await page.getByText("4 members").waitFor();
   assert.equal(
-    await page.getByRole("dialog", { name: "Members", exact: true }).getByText("Carlos").count(),
+    await page
+      .getByRole("dialog", { name: "Members", exact: true })
+      .getByRole("listitem")
+      .getByText("Carlos")
+      .count(),
     0,
   );
 

@@ -1,7 +1,13 @@
 /** @file The page says what has not happened yet, and why. */
 
 import assert from "node:assert/strict";
-import { clickButton, findRow, openConversation, openConversationPage } from "./support/actions.js";
+import {
+  clickButton,
+  findRow,
+  openConversation,
+  openConversationPage,
+  showConversationList,
+} from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
 
 testEachScreen("a cancellation that the device has not confirmed is reported", async (fixture) => {
@@ -121,4 +127,30 @@ testEachScreen("a group without an admin offers a successor", async (fixture) =>
   const successorId = new URL(page.url()).hash.slice(1);
   await carlos.importFrom(dana);
   assert.equal((await carlos.call("GET", `groups/${successorId}`)).predecessor, groupId);
+});
+
+testEachScreen("an offline removal and revocation are pending until binding", async (fixture) => {
+  const { amina } = await fixture.startGroup();
+  const phone = await fixture.startDevice(null, { isOffline: true });
+  await amina.call("POST", "devices", { link_request: (await phone.getIdentity()).link_request });
+  const page = await openConversationPage(fixture, amina);
+  await clickButton(page, "Members");
+  await page.locator("li", { hasText: "Bao" }).getByRole("button", { name: "Remove" }).click();
+  await clickButton(page, "Remove");
+  await page.getByRole("dialog").getByText("Pending: removal of Bao from Water").waitFor();
+  await clickButton(page, "Close");
+  await showConversationList(page);
+  await clickButton(page, "Account and devices");
+  await clickButton(page, "Revoke");
+  await page.getByText("also use Reset devices").waitFor();
+  await clickButton(page, "Revoke");
+  await page.getByRole("dialog").getByText("Pending: revocation of device").waitFor();
+  await amina.exportLines();
+  await page.reload();
+  await page.getByText(/^Pending: .*, and 1 other$/).waitFor();
+
+  await amina.restart({ isOffline: false });
+  const connectedPage = await fixture.openPage(amina);
+  await connectedPage.getByRole("link", { name: "Water" }).waitFor();
+  await connectedPage.getByText("Pending:").waitFor({ state: "detached" });
 });

@@ -106,6 +106,11 @@ export class Api {
     return this.#requestJson("GET", "status");
   }
 
+  /** @returns {Promise<Model.PendingExclusion[]>} */
+  async listPendingExclusions() {
+    return (await this.#requestJson("GET", "pending-exclusions")).exclusions;
+  }
+
   /** @returns {Promise<Model.Missing[]>} */
   async listMissing() {
     return (await this.#requestJson("GET", `held?limit=${MAX_MISSING_COUNT}`)).missing;

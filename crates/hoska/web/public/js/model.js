@@ -139,11 +139,22 @@
  * @property {number} expired
  * @property {number} pending
  * @property {number} unsaved
+ * @property {number} pending_exclusions
  * @property {number} unsaved_imports
  * @property {number} saved_imports
  * @property {number} carried The part of `held` that belongs to groups that the user is not in.
  * @property {boolean} is_storage_full
  * @property {number} sequence
+ */
+
+/**
+ * A removal, revocation or reset of this device that too few relays have confirmed.
+ * @typedef {object} PendingExclusion
+ * @property {"removal" | "revocation" | "reset"} kind
+ * @property {string | null} group_id
+ * @property {string} user_id
+ * @property {string} name
+ * @property {string | null} device_id
  */
 
 /**

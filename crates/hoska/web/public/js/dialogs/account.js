@@ -3,6 +3,7 @@
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatDate } from "../format.js";
 import { createIcon } from "../views/icons.js";
+import { PendingExclusions } from "../views/pending-exclusions.js";
 import { createQrCard } from "../views/qr-code.js";
 import {
   createAvatar,
@@ -54,6 +55,7 @@ export function openAccountDialog(store) {
     icon: "qr",
   });
   const linkButton = createButton("Link a device", () => openLinkDialog(store), { icon: "plus" });
+  const pendingExclusions = new PendingExclusions(store);
   const dialog = openDialog(
     "Account and devices",
     createBox(
@@ -63,6 +65,7 @@ export function openAccountDialog(store) {
       contactButton,
     ),
     createElement("h3", {}, "Devices"),
+    pendingExclusions.element,
     list,
     createBox(
       "actions is-leading",
@@ -73,6 +76,7 @@ export function openAccountDialog(store) {
   );
   keepUpdated(dialog, store, async () => {
     contactButton.hidden = linkButton.hidden = store.isRevoked;
+    pendingExclusions.update(({ kind }) => kind !== "removal");
     const devices = await store.api.listDevices();
     rows.update(
       devices.map((device) => ({

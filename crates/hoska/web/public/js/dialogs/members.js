@@ -2,6 +2,7 @@
 
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatUserName } from "../format.js";
+import { PendingExclusions } from "../views/pending-exclusions.js";
 import {
   createAvatar,
   createButton,
@@ -81,9 +82,11 @@ export function openMembersDialog(store, groupId) {
   const pendingMembers = new PendingMembers(store, groupId, (user) =>
     confirmRemoval(store, groupId, user),
   );
+  const pendingRemovals = new PendingExclusions(store);
   const dialog = openDialog(
     "Members",
     createGroupLabel(store, groupId),
+    pendingRemovals.element,
     pendingMembers.element,
     actions,
     list,
@@ -98,6 +101,7 @@ export function openMembersDialog(store, groupId) {
     for (const button of adminButtons) button.hidden = !canManage;
     actions.hidden = !isMember || !!isDirect;
     if (!store.failure) pendingMembers.update();
+    pendingRemovals.update(({ group_id }) => group_id === groupId);
     const sorted = members.toSorted(
       (a, b) => a.role.localeCompare(b.role) || a.name.localeCompare(b.name),
     );
@@ -150,7 +154,8 @@ function openAdditionDialog(store, groupId) {
  */
 function confirmRemoval(store, groupId, { user_id, name }) {
   const submit = () => store.api.removeMember(groupId, user_id);
-  const text = "They keep the messages that they have, and cannot read new ones.";
+  const text =
+    "They keep the messages that they have. They cannot read your new ones, nor those of other members once relays have confirmed the removal.";
   const label = formatUserName(user_id, name, store.findConversation(groupId)?.members ?? []);
   openConfirmation(
     { title: `Remove ${label}?`, text, submitLabel: "Remove", submit },

@@ -34,6 +34,8 @@ export class Store {
    * @type {Model.UrgentList}
    */
   urgent = { count: 0, messages: [] };
+  /** @type {Model.PendingExclusion[]} */
+  pendingExclusions = [];
   /**
    * Why the latest refresh failed.
    * @type {ApiError | null}
@@ -182,9 +184,12 @@ export class Store {
     const groups = await mapConcurrently(summaries, MAX_CONCURRENT_READS, (summary) =>
       this.#readGroup(summary, staleGroupIds.has(summary.group_id)),
     );
+    // Read after the members, so that a removal never looks complete while it is pending.
+    const pendingExclusions = identity.user_id ? await this.api.listPendingExclusions() : [];
     const leavingIds = await this.#listLeavingGroups(buildConversations(groups, identity.user_id));
     this.identity = identity;
     this.urgent = urgent;
+    this.pendingExclusions = pendingExclusions;
     this.#groups = new Map(groups.map((group) => [group.group_id, group]));
     this.conversations = buildConversations(groups, identity.user_id, leavingIds);
   }

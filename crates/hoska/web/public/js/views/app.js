@@ -8,6 +8,7 @@ import { describeUnconfirmedInput } from "../state/notices.js";
 import { ConversationView } from "./conversation.js";
 import { suspendClicks } from "./double-clicks.js";
 import { MembershipBar } from "./membership-bar.js";
+import { PendingExclusions } from "./pending-exclusions.js";
 import { createQrCard } from "./qr-code.js";
 import { readScrollPosition } from "./scroll-position.js";
 import { Sidebar } from "./sidebar.js";
@@ -26,6 +27,7 @@ export class App {
   #sidebar;
   #urgentBar;
   #membershipBar;
+  #pendingExclusions;
   #main = createElement("main");
   #welcome;
   #screenName = "";
@@ -47,6 +49,7 @@ export class App {
     this.#sidebar = new Sidebar(store);
     this.#urgentBar = new UrgentBar(store, (message) => this.#showMessage(message));
     this.#membershipBar = new MembershipBar(store);
+    this.#pendingExclusions = new PendingExclusions(store);
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
@@ -108,6 +111,7 @@ export class App {
       this.#showScreen("conversations", () => [
         this.#urgentBar.element,
         this.#membershipBar.element,
+        this.#pendingExclusions.element,
         createBox("panes", this.#sidebar.element, this.#main),
       ]);
       this.#updateConversations();
@@ -145,6 +149,7 @@ export class App {
     this.#sidebar.update(conversation?.id);
     this.#urgentBar.update();
     this.#membershipBar.update();
+    this.#pendingExclusions.update(() => true, 1);
     this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
     const unreadCount = conversations.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
     const prefixes = [urgent.count > 0 && "URGENT", unreadCount > 0 && `(${unreadCount})`];
