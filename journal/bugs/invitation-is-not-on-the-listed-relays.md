@@ -84,3 +84,7 @@ invitation was saved while it was down, and members do not have the invitations 
 Closing it needs the invitations inside the grant, which changes the event format.
 
 Invitations that earlier releases have uploaded stay on the homes of their inbox. A relay cannot tell them from the far more numerous acknowledgments and key shares.
+
+## The archive is gone
+
+[Key events now carry their invitations](../invitations-in-key-events.md). That closes the first remainder above and the regression with hung reads. The sections above describe release 0.2.0.

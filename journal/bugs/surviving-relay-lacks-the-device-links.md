@@ -17,3 +17,6 @@ A message could also be `saved` before the link.
 **Cost.** One notice per three relays instead of one, and every relay stores it. A relay that is added later gets it with [the archives](invitation-is-not-on-the-listed-relays.md#every-relay-has-every-archive).
 
 **Tests.** `saving::link_is_saved_through_every_relay_before_a_later_message`; the script `operator/surviving_listed_relay_lacks_the_device_links`.
+
+**Since replica sets.** [The archives are deleted](../invitations-in-key-events.md). A link is one ordinary event on the six replicas of its inbox, so the script passes on its six relays, and no message is `saved` before
+the link. In a larger network, the device must be linked again if the linking device and those six disks are lost before it connects.

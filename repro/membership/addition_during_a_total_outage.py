@@ -124,7 +124,9 @@ def run_additions(cluster: Cluster) -> tuple[object, object]:
         entitled_ids = collect_entitled_ids(admin.get_feed(), group_id, joiner.user_id)
 
         def count_missing() -> int:
-            return sum(len(entitled_ids - collect_message_ids(it, group_id)) for it in joiner_devices)
+            return sum(
+                len(entitled_ids - collect_message_ids(it, group_id)) for it in joiner_devices
+            )
 
         poll_until(lambda: count_missing() == 0, 20)
         missing_counts.append(count_missing() if entitled_ids else "no grant")

@@ -267,7 +267,7 @@ impl SyncStore for Engine {
                 if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
                     && let Some(envelope) = transaction.find_uploadable_envelope(id)?
                 {
-                    envelopes.push(transaction.complete_wraps(envelope)?);
+                    envelopes.push(transaction.complete_key(envelope)?);
                 }
             }
             Ok(envelopes)

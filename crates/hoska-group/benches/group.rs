@@ -36,7 +36,11 @@ impl User {
     }
 
     fn iter_devices(&self) -> impl Iterator<Item = LocalDevice<'_>> {
-        self.devices.iter().map(|secrets| LocalDevice { secrets, log: &self.contact.log })
+        self.devices.iter().map(|secrets| LocalDevice {
+            secrets,
+            log: &self.contact.log,
+            defers_invitations: false,
+        })
     }
 }
 
@@ -202,7 +206,7 @@ fn measure_revocations(users: &[User], rng: &mut StdRng) -> Result<()> {
     for user in users {
         let (secrets, mut log) = (&user.devices[0], user.contact.log.clone());
         log.revoke_device(LogSigner::Device(secrets), user.devices[1].id())?;
-        let local = LocalDevice { secrets, log: &log };
+        let local = LocalDevice { secrets, log: &log, defers_invitations: false };
         history.append(history.group.rotate_key(local, KeyOptions::default(), rng)?)?;
     }
     let mut groups: Vec<_> =

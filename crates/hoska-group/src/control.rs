@@ -10,6 +10,7 @@ use crate::crypto::cipher::{self, Plaintext};
 use crate::error::Rejection;
 use crate::extension::Extension;
 use crate::identity::{Author, Contact, DeviceKeys, LastSeen, UserId, UserLog};
+use crate::membership::InviteeHint;
 
 /// The most users in one event, and the most members that an admin's own grant may lead to.
 pub const MAX_MEMBERS: usize = 1000;
@@ -135,17 +136,13 @@ impl Operation {
     }
 }
 
-/// The first four bytes of a user ID and of a device ID.
-pub(crate) type Invitee = [u8; 8];
-
 /// A decrypted control event that has not been validated.
 pub struct ControlEvent {
     pub(crate) envelope: Envelope,
     pub(crate) control_key: ControlKey,
     pub(crate) body: ControlBody,
     /// The devices that a key event with an author proof invites.
-    #[cfg_attr(not(test), expect(dead_code, reason = "no rule reads the list yet"))]
-    pub(crate) invitees: Vec<Invitee>,
+    pub(crate) invitees: Vec<InviteeHint>,
     plaintext: Plaintext,
 }
 
@@ -192,6 +189,11 @@ impl ControlEvent {
             invitees,
             plaintext,
         })
+    }
+
+    /// Returns true if it is a key event that invites some device.
+    pub fn has_invitees(&self) -> bool {
+        !self.invitees.is_empty()
     }
 
     /// Returns the event ID.

@@ -44,6 +44,9 @@ pub enum Rejection {
     /// A key event does not hold exactly the control keys of the maximal keys in its past.
     #[error("key event does not hold the control keys of the keys that it follows")]
     MissingControlKey,
+    /// The invitees of a key event are not devices of its roster, or do not give its invitations.
+    #[error("the invitees of the key event do not match its roster or its invitations hash")]
+    InvalidInvitations,
     /// The author is not a member, or its device is not linked or is revoked.
     #[error("author is not a live device of a member")]
     NotLive,

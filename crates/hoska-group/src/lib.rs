@@ -40,6 +40,7 @@ pub use author_proof::AuthorProof;
 pub use control::{
     ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
 };
+pub use crypto::invitation::{InvitingKey, open_invitation};
 pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};
 pub use description::Action;
 pub use error::{AuthorError, Rejection};

@@ -126,10 +126,10 @@ impl Transaction<'_> {
             self.add_verified_secret(id, &secret)?;
         }
         if is_duplicate
-            && envelope.is_complete()
-            && self.find_envelope(id)?.is_some_and(|stored| !stored.is_complete())
+            && let Some(stored) = self.find_envelope(id)?
+            && let Some(merged) = stored.merge_trailer(envelope)
         {
-            self.gate.replace_payload(id, envelope.bytes())?;
+            self.gate.replace_payload(id, merged.bytes())?;
             self.record_completion(id)?;
         }
         Ok(())

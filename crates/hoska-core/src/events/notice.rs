@@ -1,7 +1,10 @@
 //! The processor of inbox events.
 
-use hoska_gate::{Candidate, Condition};
-use hoska_group::{Notice, NoticeItem, ReceivedNotice, Rejection, open_notice};
+use hoska_gate::{Candidate, Condition, Ready};
+use hoska_group::{
+    InvitingKey, Notice, NoticeItem, ReceivedNotice, Rejection, open_invitation, open_notice,
+};
+use hoska_wire::envelope::Invitation;
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::events::records::Annotation;
@@ -25,6 +28,9 @@ impl Transaction<'_> {
             self.read_recovery_notice(envelope)?;
             self.read_sibling_notice(envelope)?;
             return self.read_group_notice(envelope);
+        }
+        if Invitation::is_invitation(envelope) {
+            return self.process_invitation(ready, envelope);
         }
         let ReceivedNotice { sender, notice } = match open_notice(envelope, &self.memory.secrets) {
             Ok(received) => received,
@@ -101,6 +107,24 @@ impl Transaction<'_> {
         Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
     }
 
+    /// Processes an invitation from the list of a key event.
+    fn process_invitation(&mut self, ready: Ready, envelope: &Envelope) -> Result<(), Error> {
+        let InvitingKey { group, control_commitment } =
+            match open_invitation(envelope, &self.memory.secrets) {
+                Ok(key) => key,
+                Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
+            };
+        let is_applied = match self.find_group(group) {
+            // The rest of the inbox must not wait for the repair of that group.
+            Err(Error::DamagedEvent(_)) => false,
+            group => group?.is_some_and(|group| group.has_inviting_key(&control_commitment)),
+        };
+        if !is_applied {
+            self.open_invitation(group, EventId(control_commitment))?;
+        }
+        Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
+    }
+
     /// Lists the stored notices of `topic`, which may have arrived before the key that opens them.
     pub fn list_notices(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
         let ids = self.list_ids(topic, Class::Control, 0)?;
@@ -111,7 +135,8 @@ impl Transaction<'_> {
         Ok(self.gate.has_row("SELECT 1 FROM invitations WHERE topic = ?", [topic.0])?)
     }
 
-    /// Ends the invitations that name `key_id`. From here on, membership decides the subscription.
+    /// Ends the invitations that name `key_id`, which is an event ID or a control commitment. From here
+    /// on, membership decides the subscription.
     pub(crate) fn close_invitations(&mut self, key_id: EventId) -> Result<(), Error> {
         if self.gate.execute("DELETE FROM invitations WHERE key_id = ?", [key_id.0])? > 0 {
             self.memory.changes.has_new_interests = true;

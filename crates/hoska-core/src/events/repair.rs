@@ -215,7 +215,7 @@ impl Transaction<'_> {
                         && !self.is_upload_queued(id)?
                         && !self.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
-                        && self.complete_wraps(envelope.clone())?.is_complete()
+                        && self.complete_key(envelope.clone())?.is_complete()
                     {
                         self.queue_lost_upload(&envelope)?;
                     }

@@ -106,6 +106,10 @@ impl Transaction<'_> {
         self.edit_bucket(envelope)?.last_sequence = sequence;
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
+        // Anyone can copy a commitment into a key that is rejected, so only an applied one counts.
+        if let Some(seal) = envelope.key_seal().filter(|_| event.has_invitees()) {
+            self.close_invitations(EventId(seal.control_commitment))?;
+        }
         self.clear_blockers(topic, id)?;
         self.forget_unopened_event(topic, id)?;
         if self.is_pending_in(topic)? {

@@ -17,7 +17,7 @@ pub struct Signer {
 
 impl Signer {
     pub fn as_local(&self) -> LocalDevice<'_> {
-        LocalDevice { secrets: &self.secrets, log: &self.contact.log }
+        LocalDevice { secrets: &self.secrets, log: &self.contact.log, defers_invitations: false }
     }
 }
 

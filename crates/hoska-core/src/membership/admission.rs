@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hoska_group::{Authored, Contact, MAX_MEMBERS, RevocationInbox, UserId, UserLog};
-use hoska_wire::Envelope;
+use hoska_wire::{Envelope, Topic};
 
 use crate::membership::invitees::UserReview;
 use crate::transaction::Transaction;
@@ -66,6 +66,11 @@ impl Admission {
         self.contacts.iter().map(|(contact, _)| &contact.log)
     }
 
+    /// Returns true if the lookup of some user has not ended.
+    fn awaits_lookups(&self) -> bool {
+        self.iter_inboxes().any(|inbox| !self.lookups.contains_key(&inbox.user_id()))
+    }
+
     pub(crate) fn iter_inboxes(&self) -> impl Iterator<Item = &RevocationInbox> {
         self.contacts.iter().map(|(_, inbox)| inbox)
     }
@@ -108,6 +113,24 @@ impl Transaction<'_> {
         Ok(contacts)
     }
 
+    /// Like [`Self::defers_invitations`], for the key that admits the contacts of `admission` to the group
+    /// `topic`, or to a new one.
+    pub(crate) fn defers_admission(
+        &mut self,
+        topic: Option<Topic>,
+        admission: &Admission,
+    ) -> Result<bool, Error> {
+        Ok(admission.awaits_lookups()
+            || match topic {
+                Some(topic) => self.defers_invitations(topic)?,
+                // A sibling may have removed one of the users, which only a synced inbox shows.
+                None => {
+                    self.get_signer()?.contact.log.iter_live_devices().count() > 1
+                        && !self.has_current_view(self.memory.get_inbox())?
+                }
+            })
+    }
+
     /// Like [`Self::submit`], for the events that grant the contacts of `admission`.
     pub(crate) fn submit_admission(
         &mut self,
@@ -116,10 +139,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
-        // A sibling may have removed one of the users, which only a synced inbox shows.
-        let is_unsynced_creation = self.find_group(topic)?.is_none()
-            && self.get_signer()?.contact.log.iter_live_devices().count() > 1
-            && !self.has_current_view(self.memory.get_inbox())?;
+        let is_creation = self.find_group(topic)?.is_none();
         let event_ids = Vec::from_iter(authored.events.iter().map(Envelope::id));
         self.submit_events(authored, needs_sync)?;
         let group = self.get_joined_group(topic)?;
@@ -141,14 +161,14 @@ impl Transaction<'_> {
             .map(|author| (author.device.derive_inbox_topic(), author))
             .collect();
         for invitation in &invitations {
-            if let Some(&recipient) = unchecked.get(&invitation.topic()) {
+            let recipient = unchecked.get(&invitation.topic());
+            if let Some(&recipient) = recipient {
                 self.withhold_invitation(topic, recipient, invitation)?;
             }
-            self.submit_invitation(topic, invitation, needs_sync || is_unsynced_creation)?;
+            // A device that joined now would invite the others before their lookups have ended.
+            let awaits_others = recipient.is_none() && (is_creation || admission.awaits_lookups());
+            self.submit_invitation(topic, invitation, needs_sync || awaits_others)?;
         }
-        // The events move behind the invitations, so that no relay lists a user whom none can invite.
-        event_ids.into_iter().try_for_each(|id| self.resume_uploads(id))?;
-        // These follow the invitations in the upload queue, because no join waits for them.
         for (contact, inbox) in &admission.contacts {
             match admission.lookups.contains_key(&inbox.user_id()) {
                 true => self.record_in_sibling_inbox(&group, &contact.log)?,

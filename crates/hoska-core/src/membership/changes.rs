@@ -1,8 +1,7 @@
 //! Creating groups, and adding and removing members.
 
 use hoska_group::{
-    AuthorError, GroupInfo, KeyOptions, Notice, RecoveryKey, Rejection, SyncProgress, UserLog,
-    create_group,
+    AuthorError, GroupInfo, KeyOptions, RecoveryKey, Rejection, SyncProgress, UserLog, create_group,
 };
 
 use super::queued_changes::QueuedChange;
@@ -37,10 +36,11 @@ impl Engine {
         self.transact(|transaction| {
             let (signer, contacts) =
                 (transaction.get_signer()?, transaction.update_contacts(admission)?);
+            let local =
+                signer.as_local().with_deferral(transaction.defers_admission(None, admission)?);
             let rng = &mut transaction.memory.environment.rng;
-            let authored =
-                create_group(signer.as_local(), &signer.contact.name, info, &contacts, rng)?;
-            let (group_id, key_id) = (authored.group, authored.secrets[0].0);
+            let authored = create_group(local, &signer.contact.name, info, &contacts, rng)?;
+            let group_id = authored.group;
             transaction.submit_admission(authored, admission)?;
             if let Some(predecessor) = group.predecessor
                 && transaction.find_group(predecessor)?.is_some_and(|it| it.holds_unsynced_drafts())
@@ -52,9 +52,6 @@ impl Engine {
             for log in admission.iter_logs() {
                 transaction.cancel_queued_removal(group_id, log.user_id())?;
             }
-            // Only its inbox can tell this device of the group after a restore from an older backup.
-            let invitation = Notice::Invitation { group: group_id, key_id };
-            transaction.send_notice(&signer.secrets.public_keys(), &invitation)?;
             Ok(group_id)
         })
     }
@@ -254,7 +251,8 @@ impl Transaction<'_> {
         removal_ids.into_iter().try_for_each(|id| self.rotate_key(topic, Some(id)))?;
         self.rotate_before_membership_event(topic)?;
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
+        let local = signer.as_local().with_deferral(self.defers_admission(Some(topic), admission)?);
+        let rng = &mut self.memory.environment.rng;
         let result = match admission.is_readmission {
             true => group.readmit(local, &contacts, role, rng),
             false => group.grant(local, &contacts, role, rng),

@@ -182,9 +182,10 @@ impl Transaction<'_> {
         for (id, device) in invitations {
             if let Some(log) = log.as_ref().filter(|log| log.is_live(device))
                 && !self.is_revoked(log, device)?
+                && !group.is_invited_by_key(Author { user, device })
                 && let Some(invitation) = self.find_envelope(id)?
             {
-                self.upload_invitation_if_ready(topic, &invitation)?;
+                self.submit_invitation(topic, &invitation, true)?;
             } else {
                 self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [id.0])?;
             }

@@ -23,7 +23,8 @@ impl Transaction<'_> {
         author: impl FnOnce(&Group, LocalDevice, &mut StdRng) -> Result<Authored, AuthorError>,
     ) -> Result<(), Error> {
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        let authored = author(&group, signer.as_local(), &mut self.memory.environment.rng)?;
+        let local = signer.as_local().with_deferral(self.defers_invitations(topic)?);
+        let authored = author(&group, local, &mut self.memory.environment.rng)?;
         // Without this reference, the group changes in place instead of being copied.
         drop(group);
         self.submit(authored)
@@ -59,12 +60,12 @@ impl Transaction<'_> {
             }
         }
         let event_ids = Vec::from_iter(events.iter().map(Envelope::id));
-        for envelope in events {
-            self.queue_authored_event(&envelope, needs_sync)?;
-            let id = envelope.id();
-            self.admit(envelope, Source::Local)?;
-            self.adopt_grant(topic, id)?;
+        for envelope in &events {
+            self.queue_authored_event(envelope, needs_sync)?;
+            self.admit(envelope.clone(), Source::Local)?;
+            self.adopt_grant(topic, envelope.id())?;
         }
+        events.iter().try_for_each(|envelope| self.store_key_invitations(envelope))?;
         for invitation in &invitations {
             self.submit_invitation(topic, invitation, needs_sync)?;
         }

@@ -80,6 +80,7 @@ impl Transaction<'_> {
         self.share_requested_keys(topic)?;
         self.answer_key_requests(topic)?;
         self.invite_unconfirmed_users(topic)?;
+        self.invite_deferred_devices(topic)?;
         self.announce_unchecked_grants(topic)?;
         // An export merges only the branches that this device has, so it releases none.
         if self.memory.is_synced(topic) || !self.is_live_in(topic)? {

@@ -1,8 +1,10 @@
-//! Keeps a stale device's invitations from relays until it has synced their group.
+//! Decides when a key invites, and what the devices that it leaves out get meanwhile. See
+//! `journal/invitations-in-key-events.md`.
 //!
-//! The invited device cannot open a saved removal that is concurrent with its admission, until this
-//! device has merged the two branches. The admission waits too, so that it is not saved without its
-//! invitation. See `journal/merging-keys.md`.
+//! A key defers its invitations while a lookup may show that a device is revoked, or a sync may show a
+//! concurrent removal that the device could not open. Each deferred device has an invitation notice, for
+//! LAN peers. Relays get a later key instead, and the notice only if no key replaces it.
+//! An admission without a sync waits too, so that it is saved together with that key.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +29,62 @@ impl Transaction<'_> {
         self.store_own_notice(&envelope)
     }
 
+    /// Returns true if a key of the group that no message needs must leave its invitations to a later one.
+    pub(crate) fn defers_invitations(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(!self.memory.is_synced(topic) || self.has_withheld_invitations(topic)?)
+    }
+
+    /// Stores the invitations of this device's key `envelope` for LAN peers, and discards the queued
+    /// notices that they replace. Relays take them from the key.
+    pub(crate) fn store_key_invitations(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        let mut inboxes = BTreeSet::new();
+        for invitation in envelope.iter_invitations() {
+            self.store_own_notice(&invitation.to_envelope())?;
+            inboxes.insert(invitation.get_inbox());
+        }
+        if !inboxes.is_empty() {
+            for notice in self.list_queued_events(envelope.topic())? {
+                if inboxes.contains(&notice.topic()) {
+                    self.gate
+                        .execute("DELETE FROM queued_invitations WHERE id = ?", [notice.id().0])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the key that replaces the group's queued invitation notices, if their sync and lookups
+    /// have ended.
+    pub(crate) fn invite_deferred_devices(&mut self, topic: Topic) -> Result<(), Error> {
+        let is_due = self.has_queued_invitations(topic)? && !self.defers_invitations(topic)?;
+        if is_due { self.invite_roster(topic) } else { Ok(()) }
+    }
+
+    /// Makes that key without waiting. An export has the notices anyway, and each of its readers
+    /// would otherwise make such a key for its first message.
+    pub(crate) fn invite_for_export(&mut self, topic: Topic) -> Result<(), Error> {
+        let is_due = self.has_queued_invitations(topic)? || self.has_withheld_invitations(topic)?;
+        if is_due { self.invite_roster(topic) } else { Ok(()) }
+    }
+
+    fn invite_roster(&mut self, topic: Topic) -> Result<(), Error> {
+        if self.has_withheld_key(topic)?
+            || !self.is_live_in(topic)?
+            || self.find_blocker(topic)?.is_some()
+            || !self.get_joined_group(topic)?.has_uninvited_devices()
+        {
+            return Ok(());
+        }
+        match self.rotate_and_invite(topic, None) {
+            Err(error) if error.is_refused_by_rules() => Ok(()),
+            result => result,
+        }
+    }
+
+    fn has_withheld_invitations(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM withheld_invitations WHERE topic = ?", [topic.0])?)
+    }
+
     /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists
     /// and is not synced, and `authored` admits a device or follows a queued admission.
     pub(crate) fn needs_sync_to_invite(&mut self, authored: &Authored) -> Result<bool, Error> {
@@ -38,7 +96,7 @@ impl Transaction<'_> {
         let roster = group.get_current_view().iter_roster();
         let inboxes = BTreeSet::from_iter(roster.map(|it| it.author.device.derive_inbox_topic()));
         Ok(authored.invitations.iter().any(|invitation| !inboxes.contains(&invitation.topic()))
-            || self.gate.has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?)
+            || self.has_queued_invitations(topic)?)
     }
 
     /// Stores an invitation to `topic`, and uploads it unless it waits for a sync or a lookup.
@@ -78,11 +136,8 @@ impl Transaction<'_> {
         if self.has_withheld_key(topic)? {
             return Ok(());
         }
-        let query = "SELECT id FROM queued_invitations WHERE topic = ?";
-        let mut events = Vec::new();
-        for id in self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))? {
-            events.extend(self.find_envelope(id)?.filter(|event| event.topic() == topic));
-        }
+        let mut events = self.list_queued_events(topic)?;
+        events.retain(|event| event.topic() == topic);
         events.sort_by_key(|event| (event.header().epoch, event.header().key_id().is_some()));
         for event in events {
             self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [event.id().0])?;
@@ -106,6 +161,17 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    fn has_queued_invitations(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.gate.has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?)
+    }
+
+    /// Lists the admissions and invitation notices that wait for a sync of the group.
+    fn list_queued_events(&self, topic: Topic) -> Result<Vec<Envelope>, Error> {
+        let query = "SELECT id FROM queued_invitations WHERE topic = ?";
+        let ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
+        ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
+    }
+
     /// Returns true if a queued key waits for a sync with relays, for which no LAN peer stands in.
     fn has_withheld_key(&self, topic: Topic) -> Result<bool, Error> {
         let query =
@@ -115,7 +181,7 @@ impl Transaction<'_> {
             && self.gate.has_row(query, [topic.0])?)
     }
 
-    pub(crate) fn upload_invitation_if_ready(
+    fn upload_invitation_if_ready(
         &mut self,
         topic: Topic,
         invitation: &Envelope,

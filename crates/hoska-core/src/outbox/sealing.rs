@@ -131,7 +131,7 @@ impl Transaction<'_> {
         }
         let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
         if key_id.is_none() {
-            self.rotate_key(topic, parent_key)?;
+            self.rotate_and_invite(topic, parent_key)?;
             key_id = self.apply_send_rule(topic, parent_key, None)?;
         }
         if let Some(current) = previous.take_if(|current| Some(current.key.view.id) == key_id) {

@@ -156,9 +156,10 @@ impl Transaction<'_> {
                 self.report_damaged_upload(position, EventId(id))?;
                 continue;
             };
-            let envelope = self.complete_wraps(envelope)?;
+            let envelope = self.complete_key(envelope)?;
             byte_count += envelope.bytes().len();
-            if byte_count > max_bytes && !uploads.is_empty() {
+            let may_end_after = |last: &Upload| !envelope.is_key_after(&last.envelope);
+            if byte_count > max_bytes && uploads.last().is_some_and(may_end_after) {
                 break;
             }
             uploads.push(Upload { position, envelope });
@@ -279,17 +280,21 @@ impl Transaction<'_> {
         Ok(None)
     }
 
-    /// Returns a key event with all its wraps if this device can recompute them, and otherwise
-    /// `envelope` as it is.
-    pub fn complete_wraps(&mut self, envelope: Envelope) -> Result<Envelope, Error> {
-        if envelope.is_complete() {
+    /// Returns a key event with its invitations and all its wraps, as far as this device can recompute
+    /// them, and any other `envelope` as it is.
+    pub fn complete_key(&mut self, mut envelope: Envelope) -> Result<Envelope, Error> {
+        let (has_wraps, has_invitations) = (envelope.is_complete(), envelope.has_all_invitations());
+        if has_wraps && has_invitations {
             return Ok(envelope);
         }
-        let key =
-            self.find_group(envelope.topic())?.and_then(|group| group.get_key_view(envelope.id()));
-        let rebuilt = key
-            .zip(self.find_secret(envelope.id())?)
-            .and_then(|(key, secret)| rebuild_wraps(&envelope, &key, &secret).ok());
+        let Some(group) = self.find_group(envelope.topic())? else { return Ok(envelope) };
+        if !has_invitations {
+            envelope = group.rebuild_invitations(&envelope).unwrap_or(envelope);
+        }
+        let secret = if has_wraps { None } else { self.find_secret(envelope.id())? };
+        let rebuilt = secret.and_then(|secret| {
+            rebuild_wraps(&envelope, &group.get_key_view(envelope.id())?, &secret).ok()
+        });
         Ok(rebuilt.unwrap_or(envelope))
     }
 

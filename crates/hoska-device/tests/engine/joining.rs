@@ -54,7 +54,7 @@ fn generate_user(rng: &mut StdRng) -> (DeviceSecrets, Contact) {
 fn join_after_history(round_count: usize, member_count: usize) {
     let rng = &mut StdRng::seed_from_u64(1);
     let (secrets, admin) = generate_user(rng);
-    let local = LocalDevice { secrets: &secrets, log: &admin.log };
+    let local = LocalDevice { secrets: &secrets, log: &admin.log, defers_invitations: false };
     let members: Vec<_> = (2..member_count).map(|_| generate_user(rng).1).collect();
     let mut history = History { group: None, events: Vec::new() };
     history.extend(create_group(local, "admin", GroupInfo::default(), &members, rng).unwrap());

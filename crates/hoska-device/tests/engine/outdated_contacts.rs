@@ -2,7 +2,6 @@ use hoska_device::Error;
 use hoska_device::model::*;
 use hoska_device::sync::store::SyncStore;
 use hoska_group::{Contact, DeviceSecrets, MAX_LOG_ENTRIES, UserLog};
-use hoska_wire::Class;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -53,13 +52,12 @@ fn drafts_and_invitations_wait_for_the_lookup_across_a_restart() {
     let inboxes = [laptop.get_inbox(), phone.get_inbox()];
     let get_progress = |admin: &mut Peer| {
         admin.finish_work();
-        let uploads = admin.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
-        let invited = inboxes.map(|topic| uploads.iter().any(|it| it.envelope.topic() == topic));
+        let invited = inboxes.map(|topic| admin.list_notified_inboxes().contains(&topic));
         (admin.get_operation(operation_id).unwrap().state, invited)
     };
     assert_eq!(get_progress(&mut admin), (OperationState::Queued, [false, false]));
-    // Two control events, three invitations, two entries of recovery inboxes and the draft.
-    assert_eq!(admin.get_status().unwrap().unsaved, 8);
+    // Two control events, two invitations, two entries of recovery inboxes and the draft.
+    assert_eq!(admin.get_status().unwrap().unsaved, 7);
 
     admin.record_revocations(&[get_log(&mut laptop)]).unwrap();
     admin.mark_synced(group);

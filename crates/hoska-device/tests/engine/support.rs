@@ -9,7 +9,7 @@ use hoska_device::{Engine, Environment, Limits};
 use hoska_group::{DeviceSecrets, Notice};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::SigningKey;
-use hoska_wire::{Credential, Directory, Envelope, Network, Topic};
+use hoska_wire::{Class, Credential, Directory, Envelope, Network, Seal, Topic};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -214,6 +214,15 @@ impl Peer {
             self.set_history_confirmed(group_id, true);
             self.finish_work();
         }
+    }
+
+    /// Lists the inboxes that get an invitation or another notice from the queued uploads.
+    pub fn list_notified_inboxes(&mut self) -> Vec<Topic> {
+        let uploads = self.list_uploads(Class::Control, 0, usize::MAX, usize::MAX).unwrap();
+        let events = uploads.iter().map(|upload| &upload.envelope);
+        let invitations = events.clone().flat_map(Envelope::iter_invitations);
+        let notices = events.filter(|event| matches!(event.header().seal, Seal::Inbox { .. }));
+        invitations.map(|it| it.get_inbox()).chain(notices.map(Envelope::topic)).collect()
     }
 
     /// Returns the names of the members, sorted.

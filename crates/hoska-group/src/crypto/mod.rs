@@ -3,6 +3,7 @@
 pub(crate) mod agreement;
 pub(crate) mod batch;
 pub(crate) mod cipher;
+pub(crate) mod invitation;
 mod keys;
 pub(crate) mod wraps;
 

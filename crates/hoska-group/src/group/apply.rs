@@ -56,6 +56,7 @@ impl Group {
             info: info.clone(),
             dag: Dag::default(),
             change_log: ChangeLog::new(id),
+            invitations: Default::default(),
             views: ViewCache::default(),
             branches: BranchCache::default(),
             current_view: OnceLock::new(),
@@ -106,6 +107,7 @@ impl Group {
         };
         Evaluation::new(&self.change_log, &self.dag.merge_changes(dependencies), logs)
             .check_permission(event, self.info.is_direct)?;
+        self.verify_invitations(event, dependencies)?;
         self.check_proof(event)
     }
 
@@ -113,6 +115,7 @@ impl Group {
         let change_count = self.count_changes();
         let changes = self.change_log.record(event, self.dag.merge_changes(&dependencies));
         self.dag.insert(event, dependencies, changes);
+        self.record_invitations(event);
         self.frontier.take();
         self.membership_gaps.take();
         if self.count_changes() != change_count {

@@ -28,7 +28,8 @@ pub struct Authored {
     pub events: Vec<Envelope>,
     /// The secrets of the key events among `events`.
     pub secrets: Vec<(EventId, Secret)>,
-    /// An invitation for each other device that the events make live, or whose user they grant.
+    /// A [`crate::Notice::Invitation`] for each other device that the events make live or whose user
+    /// they grant, unless one of their keys invites it. See [`LocalDevice::defers_invitations`].
     pub invitations: Vec<Envelope>,
 }
 

@@ -12,6 +12,7 @@ mod inbox;
 #[cfg(test)]
 mod inspection;
 mod introduction;
+mod invitations;
 mod logs;
 mod membership_gaps;
 mod merging;
@@ -42,6 +43,7 @@ pub use unopened::{UnopenedEvent, UnopenedVerdict};
 use self::branches::BranchCache;
 use self::dag::{Dag, NodeIndex};
 use self::frontier::Frontier;
+use self::invitations::InvitationLog;
 use self::sealing::SealingState;
 use crate::amendment::ExclusionId;
 use crate::control::GroupInfo;
@@ -63,6 +65,7 @@ pub struct Group {
     info: GroupInfo,
     dag: Dag,
     change_log: ChangeLog,
+    invitations: InvitationLog,
     views: ViewCache,
     branches: BranchCache,
     /// Reset by every change.

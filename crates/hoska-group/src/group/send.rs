@@ -85,7 +85,10 @@ impl Group {
                 continue;
             }
             let key = self.build_key_view(candidate.index);
-            let audit = || self.audit_wraps(candidate, &key, local, &usage.secret);
+            let audit = || {
+                self.list_uninvited(&[candidate.index], &key.view).is_empty()
+                    && self.audit_wraps(candidate, &key, local, &usage.secret)
+            };
             if *candidate.has_passed_audit.get_or_init(audit) {
                 return Ok(KeySelection::Use(key));
             }

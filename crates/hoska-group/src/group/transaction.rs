@@ -1,6 +1,12 @@
 //! Seals a sequence of control events, and validates each on a copy of the group.
 
-use hoska_wire::envelope::{MAX_DEPENDENCIES, hash_invitations, hash_wraps};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hoska_wire::envelope::{
+    INVITATION_LENGTH, MAX_DEPENDENCIES, MAX_ENVELOPE_LENGTH, WRAP_LENGTH, hash_invitations,
+    hash_wraps,
+};
 use hoska_wire::{Class, Envelope, EventId, Header, KeySeal, Seal, codec};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
@@ -8,13 +14,16 @@ use zeroize::Zeroizing;
 use super::dag::NodeIndex;
 use super::{Authored, Group};
 use crate::author_proof::AuthorProof;
-use crate::control::{ControlBody, ControlEvent, Invitee, Operation};
+use crate::control::{ControlBody, ControlEvent, Operation};
 use crate::crypto::wraps::compute_wraps;
 use crate::crypto::{ControlKey, Secret, cipher, generate_bytes};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{LocalDevice, UserLog};
-use crate::membership::{Evaluation, RosterEntry};
+use crate::identity::{Author, LocalDevice, UserLog};
+use crate::membership::{Evaluation, InviteeHint, RosterEntry, View, to_invitee_hint};
 use crate::notice::{Notice, seal_notice};
+
+/// Above the length of a key event's header and author proof.
+const MAX_KEY_OVERHEAD: usize = 128 << 10;
 
 /// What a new key event carries and follows, beyond the device's own log and its frontier.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +46,10 @@ pub(super) struct Transaction<'a, R: ?Sized> {
     pub(super) known_logs: &'a [UserLog],
     rng: &'a mut R,
     pub(super) authored: Authored,
+    /// The view before the first event.
+    previous_view: Arc<View>,
+    /// The devices that the new keys invite.
+    invitees: BTreeSet<Author>,
 }
 
 impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
@@ -44,6 +57,8 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         let (events, secrets, invitations) = Default::default();
         Self {
             authored: Authored { group: group.id, events, secrets, invitations },
+            previous_view: group.get_current_view().clone(),
+            invitees: BTreeSet::new(),
             group,
             local,
             known_logs: &[],
@@ -51,7 +66,17 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         }
     }
 
+    /// Appends a key, and further ones for the invitations that do not fit. Returns the last.
     pub(super) fn append_key(&mut self, options: KeyOptions) -> Result<EventId, AuthorError> {
+        loop {
+            if let (key_id, true) = self.append_one_key(options)? {
+                return Ok(key_id);
+            }
+        }
+    }
+
+    /// Also returns whether the key has room for all its invitees.
+    fn append_one_key(&mut self, options: KeyOptions) -> Result<(EventId, bool), AuthorError> {
         let group = &self.group;
         let heads = self.select_heads(options)?;
         let changes = group.dag.merge_changes(&heads);
@@ -65,8 +90,20 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
 
         let held_keys = group.dag.list_held_keys(&heads);
         let proof = group.build_key_proof(self.local, &changes, &logs);
-        let mut body = encode_body(self.local, Operation::Rotate { held_keys, logs, former_logs });
-        codec::encode_into(&Vec::<Invitee>::new(), &mut body);
+        let mut body = encode_body(
+            self.local,
+            Operation::Rotate { held_keys, logs: logs.clone(), former_logs },
+        );
+        let mut invitees = self.select_invitees(&heads, &view);
+        let used_length = MAX_KEY_OVERHEAD + body.len() + view.iter_roster().len() * WRAP_LENGTH;
+        let max_count = (MAX_ENVELOPE_LENGTH.saturating_sub(used_length)
+            / (INVITATION_LENGTH + size_of::<InviteeHint>()))
+        .max(1);
+        let has_room = invitees.len() <= max_count;
+        invitees.truncate(max_count);
+        let hints =
+            Vec::from_iter(BTreeSet::from_iter(invitees.iter().copied().map(to_invitee_hint)));
+        codec::encode_into(&hints, &mut body);
         let mut header = Header {
             topic: group.id,
             class: Class::Control,
@@ -83,18 +120,35 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         ));
         let control_key = secret.derive_control_key();
         let wraps = compute_wraps(group.id, &view, &secret);
+        let control_commitment = control_key.commit_to(&header);
+        let invitations =
+            group.compute_invitations(&heads, &logs, &hints, (&control_key, control_commitment))?;
         header.seal = Seal::Key(Box::new(KeySeal {
             ephemeral_key: secret.derive_ephemeral_pair().public_key,
-            control_commitment: control_key.commit_to(&header),
+            control_commitment,
             content_commitment: secret.derive_content_key().commit_to(&header),
             wraps_hash: hash_wraps(&wraps),
-            invitations_hash: Some(hash_invitations(&[])),
+            invitations_hash: Some(hash_invitations(&invitations)),
         }));
         let envelope =
             self.seal_with_proof(&header, &control_key, &body, &proof)?.with_wraps(wraps)?;
-        let id = self.append_event(envelope, &control_key)?;
+        let id = self.append_event(envelope.with_invitations(&invitations)?, &control_key)?;
         self.authored.secrets.push((id, secret));
-        Ok(id)
+        self.invitees.extend(invitees);
+        Ok((id, has_room))
+    }
+
+    /// Selects the invitees of a key with the dependencies `heads` and `view`. A device that becomes
+    /// live again without a grant is among them, because it may have stopped syncing the group.
+    fn select_invitees(&self, heads: &[NodeIndex], view: &View) -> Vec<Author> {
+        let mut invitees = BTreeSet::from_iter(self.group.list_uninvited(heads, view));
+        invitees.extend(view.iter_roster().map(|entry| entry.author).filter(|author| {
+            self.previous_view.find_index(*author).is_none() && !self.invitees.contains(author)
+        }));
+        // Only its inbox can tell the author of the group after a restore from an older backup.
+        invitees
+            .retain(|&author| !self.local.defers_invitations || author == self.local.to_author());
+        invitees.into_iter().collect()
     }
 
     fn select_heads(&self, options: KeyOptions) -> Result<Vec<NodeIndex>, Rejection> {
@@ -208,7 +262,8 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         self.finish(key_id, previous_roster)
     }
 
-    /// Invites the devices of the final key `key_id` that `previous_roster` lacks.
+    /// Seals a notice for each device of the final key `key_id` that `previous_roster` lacks and
+    /// that no new key invites.
     pub(super) fn finish(
         mut self,
         key_id: EventId,
@@ -218,7 +273,10 @@ impl<'a, R: CryptoRng + ?Sized> Transaction<'a, R> {
         for entry in self.group.get_current_view().iter_roster() {
             let is_new =
                 previous_roster.binary_search_by_key(&entry.author, |old| old.author).is_err();
-            if is_new && entry.author != self.local.to_author() {
+            if is_new
+                && entry.author != self.local.to_author()
+                && !self.invitees.contains(&entry.author)
+            {
                 match seal_notice(self.local.secrets, &entry.keys, &notice, self.rng) {
                     Ok(invitation) => self.authored.invitations.push(invitation),
                     // One member's unusable device must not block the group.

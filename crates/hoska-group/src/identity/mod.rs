@@ -37,9 +37,17 @@ pub struct LocalDevice<'a> {
     pub secrets: &'a DeviceSecrets,
     /// Its user's log, which may have entries that a group lacks.
     pub log: &'a UserLog,
+    /// Whether its new keys leave the invitations of other devices to a later key, because a lookup
+    /// or a sync may yet show that one of them is excluded.
+    pub defers_invitations: bool,
 }
 
 impl LocalDevice<'_> {
+    /// Returns the same device with another value of [`Self::defers_invitations`].
+    pub fn with_deferral(self, defers_invitations: bool) -> Self {
+        Self { defers_invitations, ..self }
+    }
+
     /// Returns the user and device IDs.
     pub fn to_author(&self) -> Author {
         Author { user: self.log.user_id(), device: self.secrets.id() }

@@ -105,7 +105,7 @@ impl Device {
     }
 
     pub(super) fn local(&self) -> LocalDevice<'_> {
-        LocalDevice { secrets: &self.secrets, log: &self.log }
+        LocalDevice { secrets: &self.secrets, log: &self.log, defers_invitations: false }
     }
 
     pub(super) fn author(&self) -> Author {
@@ -141,7 +141,8 @@ impl Device {
         members: &[&Self],
     ) -> Result<Authored, AuthorError> {
         let contacts: Vec<_> = members.iter().map(|member| member.to_contact()).collect();
-        let local = LocalDevice { secrets: &self.secrets, log: &self.log };
+        let local =
+            LocalDevice { secrets: &self.secrets, log: &self.log, defers_invitations: false };
         let authored = create_group(local, &self.name, info, &contacts, &mut self.rng)?;
         self.receive(&authored.events);
         Ok(authored)
@@ -152,7 +153,8 @@ impl Device {
         &mut self,
         author: impl FnOnce(&Group, LocalDevice, &mut SeededRng) -> Result<Authored, AuthorError>,
     ) -> Result<Authored, AuthorError> {
-        let local = LocalDevice { secrets: &self.secrets, log: &self.log };
+        let local =
+            LocalDevice { secrets: &self.secrets, log: &self.log, defers_invitations: false };
         let authored = author(self.group.as_ref().unwrap(), local, &mut self.rng)?;
         self.receive(&authored.events);
         assert!(authored.events.iter().all(|event| self.group().contains(event.id())));
@@ -271,7 +273,8 @@ impl Device {
     }
 
     pub(super) fn seal_draft(&mut self, key: &KeyView, draft: &MessageDraft) -> Envelope {
-        let local = LocalDevice { secrets: &self.secrets, log: &self.log };
+        let local =
+            LocalDevice { secrets: &self.secrets, log: &self.log, defers_invitations: false };
         let content_key = self.key_secrets[&key.id].derive_content_key();
         seal_message(local, key, &content_key, draft, &mut self.rng).unwrap()
     }

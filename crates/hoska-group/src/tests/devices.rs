@@ -176,7 +176,7 @@ fn user_with_only_the_recovery_key_returns_with_the_help_of_any_member() {
             )
         })
         .unwrap();
-    assert!(open_notice(&authored.invitations[0], &phone.secrets).is_ok());
+    assert_eq!(super::invitations::list_opened_invitations(&authored.events, &phone).len(), 1);
     phone.receive(&bob.applied);
     phone.request_keys(&bob);
     assert!(phone.can_read(&old_message));

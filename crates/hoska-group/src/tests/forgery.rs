@@ -4,8 +4,9 @@ use hoska_wire::envelope::hash_wraps;
 use hoska_wire::{Envelope, EventId, Header, Seal, Topic, codec};
 
 use super::{Device, create_members};
-use crate::control::{ControlBody, Invitee, Operation};
+use crate::control::{ControlBody, Operation};
 use crate::crypto::cipher;
+use crate::membership::{InviteeHint, to_invitee_hint};
 use crate::*;
 
 /// Seals the last event of `source` again after `change`, signed by `signer`, with commitments
@@ -35,7 +36,7 @@ fn seal_with_proof(
     header: &Header,
     control_key: &ControlKey,
     body: &ControlBody,
-    invitees: &[Invitee],
+    invitees: &[InviteeHint],
 ) -> Envelope {
     let bytes = match header.seal {
         Seal::Key(_) => codec::encode(&(body, invitees)),
@@ -59,6 +60,21 @@ fn assert_rejected(device: &Device, event: ControlEvent, expected: Rejection) {
         format!("{:?}", device.group()),
         "a rejection changes nothing"
     );
+}
+
+#[test]
+fn key_whose_invitations_no_member_can_recompute_is_rejected() {
+    let [alice, mut bob] = create_members(["alice", "bob"]);
+    bob.rotate_key();
+    let event = bob.open_control(bob.applied.last().unwrap()).unwrap();
+    let [member, stranger] =
+        [&alice, &Device::new("mallory")].map(|it| to_invitee_hint(it.author()));
+    for invitees in [&[member][..], &[member, member], &[stranger]] {
+        let header = event.envelope.header();
+        let envelope = seal_with_proof(&bob, header, &event.control_key, &event.body, invitees);
+        let forged = ControlEvent::open(&envelope, &event.control_key).unwrap();
+        assert_rejected(&alice, forged, Rejection::InvalidInvitations);
+    }
 }
 
 #[test]
@@ -192,6 +208,7 @@ fn joiner_cannot_replay_an_old_key_to_become_entitled_to_it() {
     let control_commitment = control_key.commit_to(&header);
     header.seal = Seal::Key(Box::new(hoska_wire::KeySeal {
         control_commitment,
+        invitations_hash: own_key.key_seal().unwrap().invitations_hash,
         ..old_key.key_seal().unwrap().clone()
     }));
     let own_event = mallory.open_control(own_key).unwrap();

@@ -20,7 +20,7 @@ fn repeated_contacts_are_merged() {
     let authored = alice.create_group(&[&stale_bob, &alice_copy, &bob]);
     assert_eq!(alice.list_member_names(), ["alice", "bob"]);
     assert!(alice.group().is_live(tablet.author()));
-    assert_eq!(authored.invitations.len(), 2);
+    assert_eq!(authored.events[1].iter_invitations().count(), 3);
 }
 
 #[test]

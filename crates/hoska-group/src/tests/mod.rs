@@ -8,6 +8,7 @@ mod devices;
 mod extensions;
 mod forgery;
 mod goals;
+mod invitations;
 mod keys;
 mod late_messages;
 mod membership;

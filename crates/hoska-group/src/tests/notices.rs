@@ -14,8 +14,11 @@ fn deliver(
 
 #[test]
 fn invitation_opens_only_for_its_recipient_and_names_an_admitting_key() {
-    let [mut alice, bob] = ["alice", "bob"].map(Device::new);
-    let authored = alice.create_group(&[&bob]);
+    let [alice, bob] = ["alice", "bob"].map(Device::new);
+    let (local, contacts) = (alice.local().with_deferral(true), [bob.to_contact()]);
+    let authored =
+        create_group(local, "alice", GroupInfo::default(), &contacts, &mut alice.rng.clone())
+            .unwrap();
     let notice = Notice::Invitation { group: authored.group, key_id: authored.secrets[0].0 };
     let expected = ReceivedNotice { sender: alice.secrets.public_keys(), notice };
     assert_eq!(open_notice(&authored.invitations[0], &bob.secrets), Ok(expected));

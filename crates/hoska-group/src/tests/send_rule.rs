@@ -187,7 +187,7 @@ fn rotation_over_more_heads_than_a_header_holds_excludes_removed_members() {
     let [mut alice, mut bob, carol] = create_members(["alice", "bob", "carol"]);
     let mut rotate = || {
         bob.group().clone().rotate_key(
-            LocalDevice { secrets: &bob.secrets, log: &bob.log },
+            LocalDevice { secrets: &bob.secrets, log: &bob.log, defers_invitations: false },
             KeyOptions::default(),
             &mut bob.rng,
         )
@@ -224,7 +224,8 @@ fn rotation_keeps_the_necessary_change_among_more_changes_than_a_header_holds() 
     // Each of these keys is a distinct change, and any one of them gives the same state.
     dave.link_sibling();
     events.extend((0..MAX_DEPENDENCIES + 9).flat_map(|_| {
-        let local = LocalDevice { secrets: &dave.secrets, log: &dave.log };
+        let local =
+            LocalDevice { secrets: &dave.secrets, log: &dave.log, defers_invitations: false };
         dave.group().clone().rotate_key(local, KeyOptions::default(), &mut dave.rng).unwrap().events
     }));
     alice.receive(&events);

@@ -86,7 +86,10 @@ fn generate_vectors() -> Value {
     let [mut alice, mut bob, carol] = ["alice", "bob", "carol"].map(Device::new);
     let devices = [&alice, &bob, &carol].map(describe_device);
     let info = GroupInfo { name: "shelter".into(), ..GroupInfo::default() };
-    let invitation = alice.try_create_group(info, &[&bob]).unwrap().invitations.remove(0);
+    let Authored { group, secrets, .. } = alice.try_create_group(info, &[&bob]).unwrap();
+    let notice = Notice::Invitation { group, key_id: secrets[0].0 };
+    let invitation =
+        seal_notice(&alice.secrets, &bob.secrets.public_keys(), &notice, &mut alice.rng).unwrap();
     let message = alice.send("hello");
     alice.grant(&carol, Role::Admin).unwrap();
     let reply = alice.try_send("reply", Some(&message)).unwrap();
@@ -130,6 +133,10 @@ fn generate_vectors() -> Value {
         "devices": devices,
         "events": events,
         "amendments": generate_amendments(),
+        "first_key_invitations": Vec::from_iter(bob.applied[1].iter_invitations().map(|entry| {
+            let event = entry.to_envelope();
+            json!({ "id": event.id(), "envelope": hex::encode(event.bytes()) })
+        })),
         "request": hex::encode(codec::encode(&request)),
     })
 }

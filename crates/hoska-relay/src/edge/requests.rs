@@ -274,6 +274,14 @@ impl Shard {
         quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        let invitation_count = events.iter().flat_map(Envelope::iter_invitations).count();
+        if invitation_count > 0 {
+            requests.quota.lock().events.consume(
+                invitation_count,
+                limits.publish_events_per_second,
+                now,
+            );
+        }
         // The replicas may have the wraps that an incomplete key event lacks.
         let complete_events = events.iter().filter(|event| event.is_complete());
         self.publishers

@@ -4,6 +4,10 @@
 //! may have no other source. So a key event is stored even without all its wraps, which suffices
 //! for the control events that depend on it. No receipt covers such a copy and no message is stored
 //! under it, or an edge could strip the wraps and have unreadable events reported as saved.
+//!
+//! Every member can recompute the invitations of a key event, so no copy without them is stored.
+//! Each is also stored as an event of its inbox, from where anti-entropy takes it to that inbox's
+//! replicas.
 
 use hoska_wire::frame::Refusal;
 use hoska_wire::placement::get_partition;
@@ -42,6 +46,12 @@ impl Replica {
     }
 
     pub(super) fn stage_valid_event(&mut self, envelope: &Envelope, is_live: bool) -> Result<()> {
+        // They precede their key in the log, so a torn write cannot leave only the key.
+        for invitation in envelope.iter_invitations().map(|entry| entry.to_envelope()) {
+            if !self.is_redundant(&invitation)? && !self.context.is_omitted(&invitation) {
+                self.stage_valid_event(&invitation, is_live)?;
+            }
+        }
         let (topic, id) = (envelope.topic(), envelope.id());
         let position = self.writer.stage_event(envelope)?;
         let change = Change { topic, bucket: Some(Bucket::from_envelope(envelope)) };
@@ -76,6 +86,11 @@ impl Replica {
     fn find_rejection(&self, envelope: &Envelope) -> Result<Option<Staging>> {
         let (id, header) = (envelope.id(), envelope.header());
         let refuse = |reason| Ok(Some(Staging::Refused(Refusal::Invalid(reason))));
+        if !envelope.has_all_invitations() {
+            return refuse(format!(
+                "key event {id} lacks the invitations that its header commits to"
+            ));
+        }
         let mut epochs = Vec::new();
         for dependency in header.iter_dependencies() {
             let Some(bucket) = self.find_dependency(envelope, dependency)? else {

@@ -7,7 +7,7 @@ pub mod client;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use hoska_wire::envelope::hash_wraps;
+use hoska_wire::envelope::{Invitation, hash_invitations, hash_wraps};
 use hoska_wire::{Class, Envelope, EventId, Header, KeySeal, Seal, Topic, Wrap, WrapHint};
 
 /// The hint of one wrap in every key event.
@@ -46,6 +46,11 @@ impl Group {
 
     /// Returns a new key event with three wraps.
     pub fn rotate_key(&mut self) -> Envelope {
+        self.rotate_and_invite(&[])
+    }
+
+    /// Like [`Self::rotate_key`], with `invitations`.
+    pub fn rotate_and_invite(&mut self, invitations: &[Invitation]) -> Envelope {
         let wraps = [0, 1, 2]
             .map(|index| Wrap { hint: WrapHint([0, 0, 0, index]), ciphertext: [index; 32] });
         let seal = Seal::Key(Box::new(KeySeal {
@@ -53,11 +58,12 @@ impl Group {
             control_commitment: [2; 32],
             content_commitment: [3; 32],
             wraps_hash: hash_wraps(&wraps),
-            invitations_hash: None,
+            invitations_hash: (!invitations.is_empty()).then(|| hash_invitations(invitations)),
         }));
         let template = self.build_header(Class::Control, vec![self.get_key_id()]);
         let header = Header { seal, epoch: template.epoch + 1, ..template };
         let key = assemble(&header, b"key").with_wraps(wraps).expect("a key event takes wraps");
+        let key = key.with_invitations(invitations).expect("the invitations fit");
         self.control_events.push(key.clone());
         key
     }

@@ -233,6 +233,9 @@ fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
         run.apply(Step::Grant { device: 0, group: 0, target: 2, is_admin: false });
         run.wait_until(|run| run.is_in_roster(1, 0, 2));
         run.apply(Step::Destroy(0));
+        // Before any member's turn or message, so only the admin's own upload can have invited it.
+        run.wait(2000);
+        assert!(run.is_in_roster(2, 0, 2), "seed {seed}: the joiner has not joined");
         let message = run.send(1);
         run.finish();
         assert_eq!(run.list_shown(2), [message]);

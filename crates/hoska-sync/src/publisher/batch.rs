@@ -240,9 +240,10 @@ pub(super) fn split_envelopes(envelopes: Vec<Envelope>, max_length: usize) -> Ve
         length += envelope.bytes().len();
         match runs.last_mut() {
             Some(run)
-                if length <= max_length
-                    && is_short(&envelope)
-                    && run.last().is_some_and(is_short) =>
+                if is_short(&envelope)
+                    && run.last().is_some_and(|last| {
+                        is_short(last) && (length <= max_length || envelope.is_key_after(last))
+                    }) =>
             {
                 run.push(envelope)
             }

@@ -81,15 +81,14 @@ impl BatchTable {
     /// Shortens a batch to `max_length` bytes or one event, and inserts the rest right after it. Both
     /// are ready, because the earlier requests cover other events.
     pub fn split_batch(&mut self, key: BatchKey, max_length: usize) {
+        let runs = self.get(key).map(|batch| split_envelopes(batch.envelopes.clone(), max_length));
+        let Some([first_run, _, ..]) = runs.as_deref() else { return };
         let Some(batch) = self.remove(key) else { return };
-        let mut runs = split_envelopes(batch.envelopes.clone(), max_length).into_iter();
-        let ids = BTreeSet::from_iter(runs.next().iter().flatten().map(Envelope::id));
+        let ids = BTreeSet::from_iter(first_run.iter().map(Envelope::id));
         let first = batch.select_events(|id| ids.contains(id));
         self.insert_at(key, Batch { last_refusal: batch.last_refusal.clone(), ..first });
-        if runs.next().is_some() {
-            let key = BatchKey { sequence: key.sequence + ids.len() as u64, ..key };
-            self.insert_at(key, batch.select_events(|id| !ids.contains(id)));
-        }
+        let key = BatchKey { sequence: key.sequence + ids.len() as u64, ..key };
+        self.insert_at(key, batch.select_events(|id| !ids.contains(id)));
     }
 
     pub fn get(&self, key: BatchKey) -> Option<&Batch> {

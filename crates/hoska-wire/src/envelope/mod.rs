@@ -12,6 +12,7 @@
 //! events share come first, so that connections can elide them (see [`crate::frame::EnvelopeBatch`]).
 
 mod header;
+mod invitation;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use bytes::Bytes;
 pub use self::header::{
     Class, Epoch, Header, KeySeal, MAX_DEPENDENCIES, NONCE_LENGTH, Preamble, Seal, SealKind,
 };
+pub use self::invitation::Invitation;
 use crate::id::{EventId, Topic, WrapHint};
 
 /// The event format that this crate reads and writes.
@@ -46,10 +48,6 @@ pub struct Wrap {
     /// The encrypted secret. The commitments in the header authenticate it.
     pub ciphertext: [u8; 32],
 }
-
-/// An entry of a key event's invitation list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Invitation(pub [u8; INVITATION_LENGTH]);
 
 /// Bytes that are not an envelope.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -175,6 +173,20 @@ impl Envelope {
         Self::parse_stored(self.id, bytes.into())
     }
 
+    /// Returns this copy with the complete wraps or invitations of the `other` copy of the same key
+    /// event, or `None` if that adds neither.
+    pub fn merge_trailer(&self, other: &Self) -> Option<Self> {
+        let mut merged = None;
+        if !self.is_complete() && other.is_complete() {
+            merged = self.with_wraps(other.iter_wraps()).ok();
+        }
+        if !self.has_all_invitations() && other.has_all_invitations() {
+            let invitations = Vec::from_iter(other.iter_invitations());
+            merged = merged.as_ref().unwrap_or(self).with_invitations(&invitations).ok();
+        }
+        merged
+    }
+
     /// Returns the encoding with only the wraps that match `hint`, and without invitations.
     pub fn trim_wraps(&self, hint: WrapHint) -> Bytes {
         if self.core_length == self.bytes.len() {
@@ -219,6 +231,14 @@ impl Envelope {
     /// [`Self::header_bytes`] remain, which do not hash to the ID and must not leave the device.
     pub fn is_pruned(&self) -> bool {
         self.header.class != Class::Control && self.bytes.len() == self.header_length
+    }
+
+    /// Returns true if this is a key event that directly follows the membership event `previous`. An
+    /// upload keeps the two together, because the devices that `previous` admits need that key.
+    pub fn is_key_after(&self, previous: &Self) -> bool {
+        self.key_seal().is_some()
+            && previous.header.key_id().is_some()
+            && self.header.dependencies.contains(&previous.id)
     }
 
     /// Returns the event ID.

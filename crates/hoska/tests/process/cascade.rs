@@ -49,7 +49,8 @@ impl Storm {
         let mut feed = sender.read_checked_feed();
         feed.retain(|entry| entry.sequence > sequence);
         let key_ids = list_applied(&feed, EventKind::Key);
-        assert_eq!(key_ids.len(), ROTATION_COUNT);
+        // An addition without a lookup has a second key, which invites.
+        assert_eq!(key_ids.len(), ROTATION_COUNT + ROTATION_COUNT / 2);
 
         let mut lines = sender.export_lines(sequence).unwrap();
         let key_line =

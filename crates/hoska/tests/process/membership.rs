@@ -138,13 +138,14 @@ fn message_behind_corrupt_wraps_is_held_until_a_correct_copy_of_its_key_arrives(
     for line in alice.export_lines(0).unwrap() {
         let envelope = decode_line(line.as_bytes()).unwrap();
         let mut bytes = envelope.bytes().to_vec();
-        let wraps = bytes[envelope.core_bytes().len()..].chunks_mut(WRAP_LENGTH);
+        let trailer = &mut bytes[envelope.core_bytes().len()..];
+        let wraps = trailer.chunks_mut(WRAP_LENGTH).take(envelope.iter_wraps().count());
         wraps.for_each(|wrap| wrap[WRAP_LENGTH - 1] ^= 1);
         encode_line(&Envelope::parse(bytes.into()).unwrap(), &mut export);
     }
     bob.import_events(&export[..]).unwrap();
     let status = bob.wait_for_cascade();
-    assert_eq!((status.held, status.rejected), (3, 0));
+    assert_eq!((status.held, status.rejected), (4, 0));
     bob.import_from(&alice);
     assert_eq!(bob.list_texts(group_id), ["held"]);
 }

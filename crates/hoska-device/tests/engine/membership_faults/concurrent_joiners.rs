@@ -153,7 +153,7 @@ fn saved_leave_of_a_stale_device_binds_a_member_that_it_had_missed() {
 }
 
 #[test]
-fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch() {
+fn invitation_of_a_stale_admin_is_uploaded_in_the_key_that_merges_its_branch() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut carol, mut mallory] =
         ["alice", "bob", "carol", "mallory"].map(Peer::create_user);
@@ -163,7 +163,6 @@ fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch(
     bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
     let outcomes = [(carol.get_user_id(), LookupOutcome::Complete)];
     bob.finish_lookups(&outcomes.into()).unwrap();
-    (0..2).for_each(|_| _ = bob.export());
     let mut bob = bob.restart("restarted");
     bob.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
     let list_uploads = |bob: &mut Peer| {
@@ -179,13 +178,12 @@ fn invitation_of_a_stale_admin_is_uploaded_after_the_key_that_merges_its_branch(
     bob.finish_work();
     let new_uploads = list_uploads(&mut bob).split_off(uploads.len());
     let is_merge = |event: &&hoska_wire::Envelope| event.header().dependencies.len() > 1;
-    let mut remaining = new_uploads.iter();
-    assert!(remaining.find(is_merge).is_some());
-    assert_eq!(
-        remaining.filter(|event| event.topic() == carol.get_inbox()).count(),
-        new_uploads.iter().filter(|event| event.topic() == carol.get_inbox()).count()
-    );
-    assert!(new_uploads.iter().any(|event| event.topic() == carol.get_inbox()));
+    let is_invitation = |event: &&hoska_wire::Envelope| {
+        event.topic() == carol.get_inbox()
+            || event.iter_invitations().any(|it| it.get_inbox() == carol.get_inbox())
+    };
+    let merge = new_uploads.iter().find(is_merge).unwrap();
+    assert_eq!(Vec::from_iter(new_uploads.iter().filter(is_invitation)), [merge]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod conflicts;
 mod decisions;
 mod expired_messages;
 mod incomplete_cutoffs;
+mod invitations;
 mod late_uploads;
 mod log_limits;
 mod lost_phones;

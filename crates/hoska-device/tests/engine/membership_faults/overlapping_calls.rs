@@ -2,7 +2,6 @@
 
 use hoska_device::sync::store::{LookupOutcome, SyncStore};
 use hoska_device::text::parse_contacts;
-use hoska_wire::Class;
 
 use super::lost_phones::check_is_excluded;
 use super::*;
@@ -311,10 +310,7 @@ fn offline_creation_invites_nobody_before_the_inbox_is_synced() {
     let contacts = vec![dana.get_contact()];
     let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
     alice.finish_lookups(&[(dana.get_user_id(), LookupOutcome::Complete)].into()).unwrap();
-    let has_invitation = |peer: &mut Peer| {
-        let uploads = peer.list_uploads(Class::Control, 0, 100, usize::MAX).unwrap();
-        uploads.iter().any(|upload| upload.envelope.topic() == dana.get_inbox())
-    };
+    let has_invitation = |peer: &mut Peer| peer.list_notified_inboxes().contains(&dana.get_inbox());
     assert!(!has_invitation(&mut alice));
     alice.finish_sync(group);
     assert!(has_invitation(&mut alice));

@@ -86,8 +86,9 @@ impl Relay {
         }
     }
 
-    /// Stores `envelope` as if some device had uploaded it.
+    /// Stores `envelope` and its invitations as if some device had uploaded it.
     pub fn store(&mut self, envelope: Envelope) {
+        envelope.iter_invitations().for_each(|invitation| self.store(invitation.to_envelope()));
         if self.ids.insert(envelope.id()) {
             self.envelopes.push(envelope);
         }

@@ -1,6 +1,7 @@
 //! A listed member is invited although the author of its grant is lost.
 
 use hoska_device::sync::store::SyncStore;
+use hoska_group::{Contact, RecoveryInbox};
 use hoska_wire::{Class, Envelope};
 
 use super::lost_phones::check_is_excluded;
@@ -62,7 +63,7 @@ fn only_invited_member_of_a_new_group_invites_the_others() {
 }
 
 #[test]
-fn invitation_is_repeated_only_until_one_is_saved() {
+fn inbox_entries_are_repeated_only_until_they_are_saved() {
     for has_admin_receipts in [true, false] {
         let relay = &mut Relay::default();
         let [mut alice, mut bob, mut carol, mut joiner] =
@@ -75,7 +76,12 @@ fn invitation_is_repeated_only_until_one_is_saved() {
         }
         connect_with_receipts(relay, &mut bob);
         connect_with_receipts(relay, &mut carol);
-        assert_eq!(count_notices(relay, &joiner), if has_admin_receipts { 1 } else { 2 });
+        let log = joiner.get_contact().parse::<Contact>().unwrap().log;
+        let recovery_inbox =
+            RecoveryInbox::derive_keys(&log).unwrap().derive_id().derive_inbox_topic();
+        let entry_count = relay.envelopes.iter().filter(|it| it.topic() == recovery_inbox).count();
+        assert_eq!(entry_count, if has_admin_receipts { 1 } else { 2 });
+        assert_eq!(count_notices(relay, &joiner), 1);
     }
 }
 
@@ -89,7 +95,8 @@ fn member_finds_the_revocation_that_an_exported_addition_has_missed() {
     relay.connect(&mut [&mut laptop]);
     let notice_count = count_notices(relay, &phone);
     alice.add_members(group, &[contact], Role::Member).unwrap();
-    upload_events(relay, group, alice, |_| true);
+    // The admin is lost before it has uploaded the key that its export has made.
+    upload_events(relay, group, alice, |it| it.iter_invitations().count() == 0);
     relay.connect(&mut [&mut bob, &mut laptop]);
     assert_eq!(count_notices(relay, &phone), notice_count);
     check_is_excluded(relay, group, &mut bob, &mut phone);

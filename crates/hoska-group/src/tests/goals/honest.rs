@@ -30,7 +30,11 @@ impl HonestUser {
     }
 
     pub(super) fn local(&self) -> LocalDevice<'_> {
-        LocalDevice { secrets: &self.user.devices[self.device_index], log: &self.log }
+        LocalDevice {
+            secrets: &self.user.devices[self.device_index],
+            log: &self.log,
+            defers_invitations: false,
+        }
     }
 
     /// Switches to a new device, which the recovery key links to the current log.

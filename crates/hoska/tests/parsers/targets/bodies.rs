@@ -71,7 +71,11 @@ pub(super) fn apply_control(input: &[u8]) -> Option<()> {
     for author in group.list_former_authors() {
         assert!(!group.find_cutoffs(author).is_empty());
     }
-    let local = LocalDevice { secrets: &FIXTURE.devices[0], log: &get_creator_log() };
+    let local = LocalDevice {
+        secrets: &FIXTURE.devices[0],
+        log: &get_creator_log(),
+        defers_invitations: false,
+    };
     let _ = group.select_key(local, None, |_| None);
     Some(())
 }

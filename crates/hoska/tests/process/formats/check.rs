@@ -182,15 +182,24 @@ fn check_relay(root: &Path, expected: &Expected) {
     }
     drop(operator);
     let cluster = LocalCluster::start(get_binary(), &root.join("operator"), 2).unwrap();
+    let event_count = expected.relay_event_count - count_archive_entries(&root.join("relay"));
     wait_until("both relays have every stored event", || {
         let get_count = |index| cluster.get_relay_status(index).unwrap().event_count;
-        [0, 1].map(get_count) == [expected.relay_event_count; 2]
+        [0, 1].map(get_count) == [event_count; 2]
     });
 
     run_json(&root.join("reader"), &set_network);
     let (reader, texts) = (start_device(&root.join("reader"), ONLINE), &TEXTS[..RELAYED_COUNT]);
     texts.iter().for_each(|text| reader.wait_for_text(expected.group_id, text));
     check_conversation(&reader, expected.group_id, texts, &expected.relayed);
+}
+
+/// Release 0.2.0 stored a second copy of each invitation in an archive, which a start deletes.
+fn count_archive_entries(relay_directory: &Path) -> u64 {
+    let prefix = b"hoska v1 archived invitations ";
+    let files = std::fs::read_dir(relay_directory.join("log")).unwrap();
+    let log = Vec::from_iter(files.flat_map(|file| std::fs::read(file.unwrap().path()).unwrap()));
+    log.windows(prefix.len()).filter(|window| window == prefix).count() as u64
 }
 
 fn check_conversation(reader: &DeviceProcess, group_id: GroupId, texts: &[&str], expected: &Value) {

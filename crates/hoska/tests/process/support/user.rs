@@ -19,6 +19,6 @@ impl MemoryUser {
     }
 
     pub fn as_local(&self) -> LocalDevice<'_> {
-        LocalDevice { secrets: &self.secrets, log: &self.contact.log }
+        LocalDevice { secrets: &self.secrets, log: &self.contact.log, defers_invitations: false }
     }
 }
