@@ -268,7 +268,7 @@ fn build_announced_key(relay: &Relay, group: GroupId, alice: &mut Peer) -> [Enve
     let header = Header { seal: Seal::Key(Box::new(seal)), ..first_key.header().clone() };
     let key = Envelope::assemble(&header, &[0; 200]).unwrap();
     let hoska_group::Contact { log, .. } = alice.get_contact().parse().unwrap();
-    let local = LocalDevice { secrets: &secrets, log: &log };
+    let local = LocalDevice { secrets: &secrets, log: &log, defers_invitations: false };
     let announcement = Announcement::new(local, key.id(), AnnouncementKind::Exclusion);
     [key, state.seal_announcement(&secrets, announcement, rng).unwrap()]
 }
