@@ -47,8 +47,12 @@ without its list, and a device seals a message only under a key that has invited
 |---|---|---|
 | Deleting the archive and the wait for it | With hung reads on one relay, 24 of 24 messages are saved at once. The relay of the version 6 fixture has 61 events instead of 68. | A link notice is on the six replicas of its inbox, and no longer on every relay. |
 | The list in the key | Both scripts above pass, and so does the expected failure. An invitation takes 152 bytes of the author's uplink instead of 306 and a publish of its own. No grant waits a round trip for its invitations. | Each replica of the group stores an invitation twice: in the key, and as an inbox event. Relays learn which inboxes a group has invited. |
-| Validating the list | Every applied key can be uploaded again by any member. | VALIDATION_COST |
+| Validating the list | Every applied key can be uploaded again by any member. | Each member spends 50 µs per invitee when it joins: 33 to 36 ms for 690 devices, beside 51 to 58 ms for their create event (five runs of a test build on a loaded machine). |
 | Deferral | A revoked device gets no invitation, as before. | A create or an addition without a sync and its lookups takes a second key. |
+
+Keys have other sizes now, which shifts the simulator's timing. Three stored scenarios with deadlines near their limits each failed with one of their four seeds on some intermediate commit:
+`seed-309998`, `lookup-times-out-on-a-slow-link` and `upload-through-a-slow-edge`. In the two traces that were read, no invitation was on the late path. The last one fails with 2 of 40 seeds on release 0.2.0,
+and with 6 of 40 on a build with this change and replica sets. That difference was not traced.
 
 ## What remains
 

@@ -3,11 +3,8 @@
 use hoska_device::sync::store::SyncStore;
 use hoska_wire::{Class, Envelope, Header, Seal};
 
+use super::unconfirmed_grants::count_notices;
 use super::*;
-
-fn count_notices(relay: &Relay, recipient: &Peer) -> usize {
-    relay.envelopes.iter().filter(|envelope| envelope.topic() == recipient.get_inbox()).count()
-}
 
 /// Returns a relay that has lost everything but the `events` of `group`.
 fn copy_group_events(events: Vec<Envelope>, group: GroupId) -> Relay {

@@ -19,7 +19,7 @@ fn upload_events(
     events.for_each(|envelope| relay.store(envelope));
 }
 
-fn count_notices(relay: &Relay, recipient: &Peer) -> usize {
+pub(super) fn count_notices(relay: &Relay, recipient: &Peer) -> usize {
     relay.envelopes.iter().filter(|envelope| envelope.topic() == recipient.get_inbox()).count()
 }
 
