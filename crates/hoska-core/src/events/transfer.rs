@@ -213,7 +213,6 @@ impl Transaction<'_> {
     fn run_export_step(&mut self, topic: Topic) -> Result<(), Error> {
         self.expedite_merge(topic)?;
         self.run_group_work_step(topic, Timing::Immediate)?;
-        self.invite_for_export(topic)?;
         if !self.memory.groups_with_work.contains(&topic) && !self.has_outbox_entries(topic)? {
             self.memory.groups_awaited_by_export.remove(&topic);
         }

@@ -16,24 +16,6 @@ use hoska_base::model::Membership;
 impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
-        self.author_key(topic, parent_key, self.defers_invitations(topic)?)
-    }
-
-    /// Like [`Self::rotate_key`]. The key invites its whole roster, as the send rule requires.
-    pub fn rotate_and_invite(
-        &mut self,
-        topic: Topic,
-        parent_key: Option<EventId>,
-    ) -> Result<(), Error> {
-        self.author_key(topic, parent_key, false)
-    }
-
-    fn author_key(
-        &mut self,
-        topic: Topic,
-        parent_key: Option<EventId>,
-        defers_invitations: bool,
-    ) -> Result<(), Error> {
         let is_withheld = self.send_unsynced_revocations(topic)?
             && self.get_joined_group(topic)?.can_evade_removal(self.get_user_id()?)
             && self.has_review(topic)?;
@@ -44,7 +26,7 @@ impl Transaction<'_> {
             KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
         let signer = self.get_signer()?;
         let authored = self.get_joined_group(topic)?.rotate_key(
-            signer.as_local().with_deferral(defers_invitations),
+            signer.as_local().with_deferral(self.defers_invitations(topic)?),
             options,
             &mut self.memory.environment.rng,
         )?;

@@ -40,6 +40,12 @@ impl Transaction<'_> {
         Ok(self.gate.execute(update, (AWAITS_RECEIPTS, topic.0, id.0)).map(drop)?)
     }
 
+    /// Returns true if no device is known to have looked up the users of some grant.
+    pub(crate) fn has_unconfirmed_grant_of_others(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM unconfirmed_grants WHERE topic = ? AND stage != ?";
+        Ok(self.gate.has_row(query, (topic.0, AWAITS_RECEIPTS))?)
+    }
+
     /// Ends the wait for the grants that the notice `envelope` of `group` confirms.
     pub fn read_confirmation(&mut self, group: &Group, envelope: &Envelope) -> Result<(), Error> {
         let mut ids = group.list_confirmed_grants(envelope).into_iter();

@@ -3,7 +3,7 @@
 //!
 //! A key defers its invitations while a lookup may show that a device is revoked, or a sync may show a
 //! concurrent removal that the device could not open. Each deferred device has an invitation notice, for
-//! LAN peers. Relays get a later key instead, and the notice only if no key replaces it.
+//! exports and LAN peers. Relays get a later key instead, and the notice only if no key replaces it.
 //! An admission without a sync waits too, so that it is saved together with that key.
 
 use std::collections::BTreeSet;
@@ -29,9 +29,14 @@ impl Transaction<'_> {
         self.store_own_notice(&envelope)
     }
 
-    /// Returns true if a key of the group that no message needs must leave its invitations to a later one.
+    /// Returns true if a new key of the group must leave its invitations to a later one. A message
+    /// is then sealed without them, because relays would deliver them to a revoked device too.
     pub(crate) fn defers_invitations(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(!self.memory.is_synced(topic) || self.has_withheld_invitations(topic)?)
+        let query = "SELECT 1 FROM withheld_invitations WHERE topic = ?";
+        Ok(!self.memory.is_synced(topic)
+            || self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
+            || self.gate.has_row(query, [topic.0])?
+            || self.has_unconfirmed_grant_of_others(topic)?)
     }
 
     /// Stores the invitations of this device's key `envelope` for LAN peers, and discards the queued
@@ -56,33 +61,18 @@ impl Transaction<'_> {
     /// Makes the key that replaces the group's queued invitation notices, if their sync and lookups
     /// have ended.
     pub(crate) fn invite_deferred_devices(&mut self, topic: Topic) -> Result<(), Error> {
-        let is_due = self.has_queued_invitations(topic)? && !self.defers_invitations(topic)?;
-        if is_due { self.invite_roster(topic) } else { Ok(()) }
-    }
-
-    /// Makes that key without waiting. An export has the notices anyway, and each of its readers
-    /// would otherwise make such a key for its first message.
-    pub(crate) fn invite_for_export(&mut self, topic: Topic) -> Result<(), Error> {
-        let is_due = self.has_queued_invitations(topic)? || self.has_withheld_invitations(topic)?;
-        if is_due { self.invite_roster(topic) } else { Ok(()) }
-    }
-
-    fn invite_roster(&mut self, topic: Topic) -> Result<(), Error> {
-        if self.has_withheld_key(topic)?
+        if !self.has_queued_invitations(topic)?
+            || self.defers_invitations(topic)?
             || !self.is_live_in(topic)?
             || self.find_blocker(topic)?.is_some()
             || !self.get_joined_group(topic)?.has_uninvited_devices()
         {
             return Ok(());
         }
-        match self.rotate_and_invite(topic, None) {
+        match self.rotate_key(topic, None) {
             Err(error) if error.is_refused_by_rules() => Ok(()),
             result => result,
         }
-    }
-
-    fn has_withheld_invitations(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.gate.has_row("SELECT 1 FROM withheld_invitations WHERE topic = ?", [topic.0])?)
     }
 
     /// Returns true if `authored`, which is not submitted yet, waits for a sync: the group exists

@@ -131,7 +131,7 @@ impl Transaction<'_> {
         }
         let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
         if key_id.is_none() {
-            self.rotate_and_invite(topic, parent_key)?;
+            self.rotate_key(topic, parent_key)?;
             key_id = self.apply_send_rule(topic, parent_key, None)?;
         }
         if let Some(current) = previous.take_if(|current| Some(current.key.view.id) == key_id) {
@@ -162,14 +162,14 @@ impl Transaction<'_> {
         let signer = self.get_signer()?;
         let group =
             self.find_group(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+        let local = signer.as_local().with_deferral(self.defers_invitations(topic)?);
         let mut failure = None;
-        let selection =
-            group.select_key(signer.as_local(), parent_key, |key_id| match current {
-                Some(CurrentKey { key, message_count, .. }) if key.view.id == key_id => {
-                    Some(KeyUsage { secret: key.secret.clone(), message_count: *message_count })
-                }
-                _ => self.find_usage(&group, key_id).map_err(|error| failure = Some(error)).ok()?,
-            })?;
+        let selection = group.select_key(local, parent_key, |key_id| match current {
+            Some(CurrentKey { key, message_count, .. }) if key.view.id == key_id => {
+                Some(KeyUsage { secret: key.secret.clone(), message_count: *message_count })
+            }
+            _ => self.find_usage(&group, key_id).map_err(|error| failure = Some(error)).ok()?,
+        })?;
         match (failure, selection) {
             (Some(error), _) => Err(error),
             (None, KeySelection::Use(key)) => Ok(Some(key.id)),

@@ -68,8 +68,8 @@ fn only_copy_of_a_file_is_not_deleted_and_an_import_restores_a_deleted_one() {
     assert!(matches!(content, AttachmentContent::Complete(_)));
 
     bob.import(alice.export()).unwrap();
-    // The chunks, their message, and three control events and an announcement that the device had.
-    assert!(matches!(delete_content(&mut bob, files, false), Err(Error::UnsavedImports(69))));
+    // The chunks, their message, and two control events and an announcement that the device had.
+    assert!(matches!(delete_content(&mut bob, files, false), Err(Error::UnsavedImports(68))));
     bob.finish_forwarding(group_id).unwrap();
     assert!(delete_content(&mut bob, files, false).unwrap() >= 1 << 20);
     let deleted = AttachmentContent::Partial { received_count: 0, chunk_count: 64 };

@@ -125,7 +125,7 @@ fn later_copy_of_a_key_event_supplies_the_wrap() {
     let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
     alice.send_text(group, "text");
     bob.deliver(strip_wraps(alice.export()));
-    assert_eq!(bob.get_status().unwrap().held, 4);
+    assert_eq!(bob.get_status().unwrap().held, 3);
     bob.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["text"]);
 }
@@ -187,7 +187,7 @@ fn received_orphan_expires_and_returns_but_an_imported_one_is_kept() {
         1
     );
     assert_eq!(bob.list_digests(group, Class::Message).unwrap(), digests);
-    assert_eq!(bob.list_ids(group, Class::Message, received.header().epoch).unwrap().len(), 2);
+    assert_eq!(bob.list_ids(group, Class::Message, 1).unwrap().len(), 2);
 
     bob.deliver(vec![parent]);
     let requests = bob.poll_requests(Duration::from_secs(1)).unwrap();

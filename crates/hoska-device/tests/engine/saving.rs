@@ -144,10 +144,11 @@ fn message_is_saved_only_after_the_invitations_of_its_group() {
     let group = alice.create_group_with(&mut [&mut bob]);
     let id = alice.queue_draft(group, build_message("text"));
     alice.export();
-    report_receipts(&mut alice, Class::Message, 100, &[1, 2]);
+    for class in Class::ALL {
+        report_receipts(&mut alice, class, 100, &[1, 2]);
+    }
     assert_eq!(get_progress(&mut alice, id).0, OperationState::Sealed);
     assert!(alice.get_operation(id).unwrap().error.unwrap().contains("invitations"));
-    assert!(alice.list_notified_inboxes().contains(&bob.get_inbox()));
 
     let mut alice = alice.restart("restarted");
     alice.finish_sync(group);

@@ -31,6 +31,7 @@ pub(super) struct Frontier {
 pub(super) struct CandidateKey {
     pub(super) index: NodeIndex,
     pub(super) has_passed_audit: OnceLock<bool>,
+    pub(super) has_invited_roster: OnceLock<bool>,
 }
 
 impl Group {
@@ -64,7 +65,11 @@ impl Group {
                 && node.epoch == epoch
                 && restorations.iter().all(|&change| node.changes.contains(change))
         });
-        let keys = keys.map(|index| CandidateKey { index, has_passed_audit: OnceLock::new() });
+        let keys = keys.map(|index| CandidateKey {
+            index,
+            has_passed_audit: OnceLock::new(),
+            has_invited_roster: OnceLock::new(),
+        });
         Frontier { keys: keys.collect(), past: self.dag.merge_pasts(&heads), heads, unmerged_keys }
     }
 

@@ -85,11 +85,11 @@ impl Group {
                 continue;
             }
             let key = self.build_key_view(candidate.index);
-            let audit = || {
-                self.list_uninvited(&[candidate.index], &key.view).is_empty()
-                    && self.audit_wraps(candidate, &key, local, &usage.secret)
-            };
-            if *candidate.has_passed_audit.get_or_init(audit) {
+            let is_invited = || self.list_uninvited(&[candidate.index], &key.view).is_empty();
+            let audit = || self.audit_wraps(candidate, &key, local, &usage.secret);
+            if (local.defers_invitations || *candidate.has_invited_roster.get_or_init(is_invited))
+                && *candidate.has_passed_audit.get_or_init(audit)
+            {
                 return Ok(KeySelection::Use(key));
             }
         }

@@ -38,7 +38,7 @@ pub struct LocalDevice<'a> {
     /// Its user's log, which may have entries that a group lacks.
     pub log: &'a UserLog,
     /// Whether its new keys leave the invitations of other devices to a later key, because a lookup
-    /// or a sync may yet show that one of them is excluded.
+    /// or a sync may yet show that one of them is excluded. Its messages then need no invitations.
     pub defers_invitations: bool,
 }
 

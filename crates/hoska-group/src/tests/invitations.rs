@@ -67,7 +67,7 @@ fn later_key_invites_only_the_users_that_were_granted_since() {
 }
 
 #[test]
-fn no_member_seals_under_a_key_that_has_deferred_an_invitation() {
+fn only_a_deferring_member_seals_under_a_key_that_has_deferred_an_invitation() {
     let [mut alice, mut bob] = create_members(["alice", "bob"]);
     let carol = Device::new("carol");
     let authored = grant_with_deferral(&mut alice, &carol);
@@ -76,6 +76,9 @@ fn no_member_seals_under_a_key_that_has_deferred_an_invitation() {
     assert_eq!(open_notice(&authored.invitations[0], &carol.secrets).unwrap().notice, notice);
     bob.pull(&alice);
     assert_eq!([alice.find_send_key(), bob.find_send_key()], [None, None]);
+    let get_usage = |id| Some(KeyUsage { secret: bob.key_secrets[&id].clone(), message_count: 0 });
+    let selection = bob.group().select_key(bob.local().with_deferral(true), None, get_usage);
+    assert!(matches!(selection, Ok(KeySelection::Use(key)) if key.id == authored.secrets[0].0));
 
     let key_id = bob.rotate_key();
     assert_eq!(list_opened_invitations(&bob.applied, &carol).len(), 1);

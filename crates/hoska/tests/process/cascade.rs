@@ -49,8 +49,7 @@ impl Storm {
         let mut feed = sender.read_checked_feed();
         feed.retain(|entry| entry.sequence > sequence);
         let key_ids = list_applied(&feed, EventKind::Key);
-        // An addition without a lookup has a second key, which invites.
-        assert_eq!(key_ids.len(), ROTATION_COUNT + ROTATION_COUNT / 2);
+        assert_eq!(key_ids.len(), ROTATION_COUNT);
 
         let mut lines = sender.export_lines(sequence).unwrap();
         let key_line =

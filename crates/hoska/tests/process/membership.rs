@@ -145,7 +145,7 @@ fn message_behind_corrupt_wraps_is_held_until_a_correct_copy_of_its_key_arrives(
     }
     bob.import_events(&export[..]).unwrap();
     let status = bob.wait_for_cascade();
-    assert_eq!((status.held, status.rejected), (4, 0));
+    assert_eq!((status.held, status.rejected), (3, 0));
     bob.import_from(&alice);
     assert_eq!(bob.list_texts(group_id), ["held"]);
 }

@@ -163,6 +163,7 @@ fn invitation_of_a_stale_admin_is_uploaded_in_the_key_that_merges_its_branch() {
     bob.add_members(group, &[carol.get_contact()], Role::Member).unwrap();
     let outcomes = [(carol.get_user_id(), LookupOutcome::Complete)];
     bob.finish_lookups(&outcomes.into()).unwrap();
+    (0..2).for_each(|_| _ = bob.export());
     let mut bob = bob.restart("restarted");
     bob.deliver(relay.envelopes.iter().filter(|event| event.topic() == group).cloned().collect());
     let list_uploads = |bob: &mut Peer| {

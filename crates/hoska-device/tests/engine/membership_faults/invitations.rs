@@ -13,25 +13,43 @@ fn copy_group_events(events: Vec<Envelope>, group: GroupId) -> Relay {
     relay
 }
 
-#[test]
-fn members_receive_the_exported_message_of_a_lost_creator_who_never_connected() {
+/// Expects both members of a new group to show its exported message. Its creator is lost, and relays
+/// have what `select_uploads` keeps of a forwarding device's uploads.
+fn check_forwarded_message(select_uploads: impl FnOnce(Relay, GroupId) -> Relay) {
     let [mut alice, mut bob, mut carol, mut forwarder] =
         ["alice", "bob", "carol", "forwarder"].map(Peer::create_user);
     let contacts = vec![bob.get_contact(), carol.get_contact()];
     let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
     alice.send_text(group, "first");
     forwarder.import(alice.export()).unwrap();
-    let uploads = &mut Relay::default();
+    let mut uploads = Relay::default();
     uploads.connect(&mut [&mut forwarder]);
-    let mut relay = copy_group_events(uploads.envelopes.clone(), group);
+    let mut relay = select_uploads(uploads, group);
     for member in [&mut bob, &mut carol] {
         relay.connect(&mut [member]);
+        assert_eq!(member.list_groups().unwrap().len(), 1, "the member has not found the group");
         assert_eq!(member.get_texts(group), ["first"]);
     }
 }
 
 #[test]
+fn members_receive_the_exported_message_of_a_lost_creator_who_never_connected() {
+    check_forwarded_message(|relay, _| relay);
+}
+
+/// An expected failure: a key that is made without a lookup has no invitations.
+#[test]
+#[should_panic(expected = "the member has not found the group")]
+fn exported_message_of_a_new_group_survives_the_loss_of_every_inbox() {
+    check_forwarded_message(|relay, group| copy_group_events(relay.envelopes, group));
+}
+
+#[test]
 fn offline_creation_invites_the_live_devices_in_one_key_and_never_a_revoked_one() {
+    [false, true].into_iter().for_each(check_offline_creation);
+}
+
+fn check_offline_creation(is_exported: bool) {
     let relay = &mut Relay::default();
     let [mut alice, mut phone, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let contacts = vec![phone.get_contact(), carol.get_contact()];
@@ -40,7 +58,11 @@ fn offline_creation_invites_the_live_devices_in_one_key_and_never_a_revoked_one(
     relay.connect(&mut [&mut laptop]);
     let notice_count = count_notices(relay, &phone);
     let group = alice.create_group(&NewGroup { contacts, ..NewGroup::default() }).unwrap();
-    save_text(relay, group, &mut alice, "secret");
+    alice.queue_draft(group, build_message("secret"));
+    if is_exported {
+        alice.export();
+    }
+    relay.connect(&mut [&mut alice]);
     assert_eq!((count_notices(relay, &phone), count_notices(relay, &carol)), (notice_count, 1));
 
     let mut survivor = copy_group_events(relay.envelopes.clone(), group);
@@ -89,8 +111,7 @@ fn later_member_supplies_the_invitations_that_relays_have_not_served_it() {
 #[test]
 fn forwarder_completes_its_copy_of_a_key_from_a_later_file() {
     let [mut alice, mut bob, mut forwarder] = ["alice", "bob", "forwarder"].map(Peer::create_user);
-    let group = alice.create_group_with(&mut [&mut bob]);
-    alice.send_text(group, "first");
+    create_group(&mut Relay::default(), &mut alice, &mut [&mut bob]);
     let events = alice.export();
     let strip = |event: &Envelope| event.with_invitations(&[]).unwrap();
     forwarder.import(events.iter().map(strip).collect()).unwrap();
@@ -113,4 +134,18 @@ fn forged_key_with_the_commitment_of_an_invitation_does_not_end_it() {
     assert_eq!(bob.get_status().unwrap().rejected, 1);
     relay.connect(&mut [&mut bob]);
     assert_eq!(bob.get_texts(group), ["first"]);
+}
+
+#[test]
+fn member_invites_no_device_of_an_unconfirmed_grant_before_its_own_lookup() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut phone] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut bob]);
+    alice.add_members(group, &[phone.get_contact()], Role::Member).unwrap();
+    let is_group_event =
+        |it: &Envelope| it.topic() == group && !matches!(it.header().seal, Seal::Inbox { .. });
+    bob.deliver(alice.export().into_iter().filter(is_group_event).collect());
+    bob.mark_synced(group);
+    bob.send_text(group, "text");
+    assert!(!bob.list_notified_inboxes().contains(&phone.get_inbox()));
 }

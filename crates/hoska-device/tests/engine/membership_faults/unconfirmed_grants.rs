@@ -95,8 +95,7 @@ fn member_finds_the_revocation_that_an_exported_addition_has_missed() {
     relay.connect(&mut [&mut laptop]);
     let notice_count = count_notices(relay, &phone);
     alice.add_members(group, &[contact], Role::Member).unwrap();
-    // The admin is lost before it has uploaded the key that its export has made.
-    upload_events(relay, group, alice, |it| it.iter_invitations().count() == 0);
+    upload_events(relay, group, alice, |_| true);
     relay.connect(&mut [&mut bob, &mut laptop]);
     assert_eq!(count_notices(relay, &phone), notice_count);
     check_is_excluded(relay, group, &mut bob, &mut phone);
