@@ -8,7 +8,7 @@ together. They ended with an archive of every invitation on every relay, and a w
 | Fault in release 0.2.0 | Evidence |
 |---|---|
 | A relay that hears no other signs without the invitations | The expected failure `relay_that_hears_no_other_signs_only_with_the_invitation` |
-| A forwarding device uploads a message and its invitations separately | `membership/forwarded_message_needs_no_separate_invitation`: no member gets the message |
+| A forwarding device uploads a message and its invitations separately | `membership/forwarded_message_is_saved_without_its_invitations`: no member gets the message |
 | An admin is lost between its grant and its invitation | [The joiner waits for a member's turn](bugs/joiner-is-never-invited.md) |
 | One relay with hung reads blocks the receipts of the others | `relay/hung_reads_on_one_relay_block_saves`: 8 of 24 messages saved after 35 s |
 
@@ -17,7 +17,7 @@ The archive also involved every relay in every partition, which replica sets can
 ## Decision
 
 **Whatever a recipient needs in order to find an event is part of its dependencies.** Relays already store an event only with those. The key event's header commits to a list of invitations, a relay stores no key
-without its list, and a device seals a message only under a key that has invited its whole roster. [protocol.md](../docs/protocol.md#invitations) has the format.
+without its list, and a device seals a message only under a key that has invited its whole roster, unless it lacks the lookups for that. [protocol.md](../docs/protocol.md#invitations) has the format.
 
 ## Options
 
@@ -35,8 +35,10 @@ without its list, and a device seals a message only under a key that has invited
 ## Wrong guesses
 
 - The first trailer was split by a count of wraps in the header, so a list could follow only all wraps. A later member can recompute the list of an old key and not its wraps. The list now ends with its own count.
-- Exports first kept the deferral, and had only the separate notices. Each reader of the file then made its own inviting key for its first message, with one invitation per device of the group. An export now makes that key.
-  The price is that the author's own upload invites a revoked device after an export. Before, only the upload of whoever imported the file did.
+- **The design had a leak.** It let every key for a message invite, also at an export or on a LAN without a lookup, and I extended that to every export. That fixed the forwarding device's fault above. I judged the price small,
+  because whoever imports the file uploads its invitations anyway. An independent tester (a model) showed that nobody has to import it: the author's own upload then invited a stolen phone, whose revocation was long saved, and the phone
+  read the exported message through relays alone. Release 0.2.0 did not do that. Two existing tests had failed for this reason, and I had adapted them; they have their old steps again.
+  A key that is made without a lookup now always defers, and a deferring device seals without the invitations. A header that hashes each entry would let an upload omit a revoked device's, but it would also let an edge strip any.
 - A rejected key used to end the invitations that name it. Anyone can copy a commitment into a key that is rejected, so only an applied key ends one now.
 - Deleting the old order of uploads was not enough. In `regressions/cutoff-by-an-admin-too-junior-to-ratify`, an admin on a slow link disconnected between a ratification and the key after it, and the readmitted member heard
   nothing until the admin returned. A membership event and its key are now one publish, which a relay commits at once.
@@ -46,7 +48,7 @@ without its list, and a device seals a message only under a key that has invited
 | Change | Gain | Cost |
 |---|---|---|
 | Deleting the archive and the wait for it | With hung reads on one relay, 24 of 24 messages are saved at once. The relay of the version 6 fixture has 61 events instead of 68. | A link notice is on the six replicas of its inbox, and no longer on every relay. |
-| The list in the key | Both scripts above pass, and so does the expected failure. An invitation takes 152 bytes of the author's uplink instead of 306 and a publish of its own. No grant waits a round trip for its invitations. | Each replica of the group stores an invitation twice: in the key, and as an inbox event. Relays learn which inboxes a group has invited. |
+| The list in the key | The expected failure passes. A connected admin who is lost right after its upload has invited its joiner. An invitation takes 152 bytes of the author's uplink instead of 306 and a publish of its own. No grant waits a round trip for its invitations. | Each replica of the group stores an invitation twice: in the key, and as an inbox event. Relays learn which inboxes a group has invited. |
 | Validating the list | Every applied key can be uploaded again by any member. | Each member spends 50 µs per invitee when it joins: 33 to 36 ms for 690 devices, beside 51 to 58 ms for their create event (five runs of a test build on a loaded machine). |
 | Deferral | A revoked device gets no invitation, as before. | A create or an addition without a sync and its lookups takes a second key. |
 
@@ -56,7 +58,8 @@ and with 6 of 40 on a build with this change and replica sets. That difference w
 
 ## What remains
 
+- A message that is sealed before the lookups of its new recipients has no invitations in its past. Its own author reports it as `saved` only after the later key. A forwarding device uploads the notices separately, as before.
 - A device needs its link notice before it can use any invitation. With more than six relays, a message can outlive that notice: if the linking device and all six replicas of the new device's inbox are lost before it
   first connects, it must be linked again. The notice belongs to no group and contains the link token, so no key can carry it.
 - The same holds for the invitations of keys from release 0.2.0 and earlier, once the relays that had converted their archives are replaced too, and for entries of recovery and sibling inboxes.
-- A grant and its inviting key are separate publishes if either exceeds 20 KiB, and can be if the key follows a deferral. If their author is lost between the two, the joiner waits for a member's next message or turn. No saved message is for that joiner until then.
+- A grant and its inviting key are separate publishes if either exceeds 20 KiB, and can be if the key follows a deferral. If their author is lost between the two, the joiner waits for a member's turn, as before.

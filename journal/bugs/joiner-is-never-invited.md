@@ -32,5 +32,5 @@ repeat every grant of earlier releases. A new group of which no invitation left 
 `listed_joiner_joins_although_its_admin_is_destroyed_at_once` in the simulator. Its first version passed without the fix, so it now also requires the invitation before the admin is destroyed.
 In replays of its steps with six seeds, the invitation arrived 1.3 to 2.1 s after the grant without the fix, and 1.4 to 1.9 s before it with the fix.
 
-**Third fix.** [The key after a grant carries the invitation](../invitations-in-key-events.md), and no message is sealed under a key that has not invited its roster. The order of uploads from the first fix is deleted:
+**Third fix.** [The key after a grant carries the invitation](../invitations-in-key-events.md). The order of uploads from the first fix is deleted:
 a grant and its key are one publish. The simulator's test now requires that the joiner joins within 2 s of the admin's loss. Turns remain for a grant whose key was never uploaded, and for the entries of recovery and sibling inboxes.

@@ -13,8 +13,8 @@ from support import Environment, Network, poll_until, run_script, wait_until
 DEVICE_COUNT = 10
 
 
-def check(environment: Environment, is_control: bool) -> str | None:
-    network = Network(environment, 6).start()
+def check(environment: Environment, is_control: bool, relay_count: int = 6) -> str | None:
+    network = Network(environment, relay_count).start()
     sender = network.create_device("sender").start()
     siblings = [
         network.create_device(f"sibling{index}", ["--link"]).start(offline=not is_control)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The members of a group that was created offline receive its exported message, although the
-creator is lost and the forwarding device has uploaded no inbox event.
+"""The members of a group that was created offline never find its exported message, if the creator
+is lost and the forwarding device has uploaded no inbox event.
 
 With --control, it uploads those too.
 """
