@@ -40,10 +40,14 @@ impl Transaction<'_> {
         Ok(self.gate.execute(update, (AWAITS_RECEIPTS, topic.0, id.0)).map(drop)?)
     }
 
-    /// Returns true if no device is known to have looked up the users of some grant.
-    pub(crate) fn has_unconfirmed_grant_of_others(&self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM unconfirmed_grants WHERE topic = ? AND stage != ?";
-        Ok(self.gate.has_row(query, (topic.0, AWAITS_RECEIPTS))?)
+    /// Returns true if another device's grant has an uninvited device, whose user nobody is known to
+    /// have looked up.
+    pub(crate) fn has_unchecked_invitees(&mut self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT id FROM unconfirmed_grants WHERE topic = ? AND stage != ?";
+        let ids = self
+            .gate
+            .query_all(query, (topic.0, AWAITS_RECEIPTS), |row| row.get(0).map(EventId))?;
+        Ok(!ids.is_empty() && self.get_joined_group(topic)?.has_uninvited_devices_of(&ids))
     }
 
     /// Ends the wait for the grants that the notice `envelope` of `group` confirms.

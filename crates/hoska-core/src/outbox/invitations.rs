@@ -31,12 +31,12 @@ impl Transaction<'_> {
 
     /// Returns true if a new key of the group must leave its invitations to a later one. A message
     /// is then sealed without them, because relays would deliver them to a revoked device too.
-    pub(crate) fn defers_invitations(&self, topic: Topic) -> Result<bool, Error> {
+    pub(crate) fn defers_invitations(&mut self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM withheld_invitations WHERE topic = ?";
         Ok(!self.memory.is_synced(topic)
             || self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
             || self.gate.has_row(query, [topic.0])?
-            || self.has_unconfirmed_grant_of_others(topic)?)
+            || self.has_unchecked_invitees(topic)?)
     }
 
     /// Stores the invitations of this device's key `envelope` for LAN peers, and discards the queued

@@ -36,6 +36,9 @@ fn withhold_last_key(
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
     [&mut alice, &mut bob].into_iter().for_each(|peer| peer.mark_synced(group));
+    // The sync causes the key that invites the members.
+    alice.finish_work();
+    [&mut bob, &mut carol].into_iter().for_each(|peer| peer.pull(&mut alice));
     let sequence = alice.get_feed_sequence();
     action(&mut alice, group, &mut carol);
     let mut events = export_after(&mut alice, sequence);

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use hoska_wire::Envelope;
 use hoska_wire::envelope::{Invitation, hash_invitations};
+use hoska_wire::{Envelope, EventId};
 
 use super::Group;
 use super::dag::NodeIndex;
@@ -67,6 +67,14 @@ impl Group {
     /// Returns true if a new key would have to invite some device.
     pub fn has_uninvited_devices(&self) -> bool {
         !self.list_uninvited(&self.get_frontier().heads, self.get_current_view()).is_empty()
+    }
+
+    /// Like [`Self::has_uninvited_devices`], for the users whom the creates or grants `ids` name.
+    pub fn has_uninvited_devices_of(&self, ids: &[EventId]) -> bool {
+        let authors = self.list_uninvited(&self.get_frontier().heads, self.get_current_view());
+        authors
+            .iter()
+            .any(|author| ids.iter().any(|&id| self.change_log.is_granted_by(author.user, id)))
     }
 
     /// Returns the applied key event `envelope` with its invitations, as relays and exports need it.
