@@ -54,7 +54,7 @@ without its list, and a device seals a message only under a key that has invited
 
 Keys have other sizes now, which shifts the simulator's timing. Three stored scenarios with deadlines near their limits each failed with one of their four seeds on some intermediate commit:
 `seed-309998`, `lookup-times-out-on-a-slow-link` and `upload-through-a-slow-edge`. In the two traces that were read, no invitation was on the late path. The last one fails with 2 of 40 seeds on release 0.2.0,
-and with 6 of 40 on a build with this change and replica sets. That difference was not traced.
+with 6 of 40 on an intermediate build, with 0 of 60 just before this change, and with 1 of 60 after it. That seed is one of its four, so it is among the known failures again. Its cause was not traced.
 
 ## What remains
 
