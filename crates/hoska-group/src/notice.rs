@@ -93,7 +93,7 @@ pub enum Notice {
     LinkRefusal,
     /// In a group's inbox: a control event that concerns members whom the sender does not know.
     Announcement(Announcement),
-    /// The sender cannot open announced keys, and no connected member has answered it.
+    /// The sender cannot open keys that block it, and no connected member has answered it.
     KeyRequest {
         /// The group.
         group: Topic,

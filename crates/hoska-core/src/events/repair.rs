@@ -108,7 +108,7 @@ impl Transaction<'_> {
             }
             if kind == RequestKind::Keys
                 && request_count + 1 == BROADCAST_ATTEMPT_COUNT
-                && self.needs_announced_keys(topic)?
+                && self.needs_blocking_keys(topic)?
             {
                 self.memory.groups_with_work.insert(topic);
             }

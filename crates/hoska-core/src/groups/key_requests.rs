@@ -25,7 +25,7 @@ const MAX_STORED_KEY_COUNT: usize = 4096;
 impl Transaction<'_> {
     /// Returns true if `topic` has an outbox or a review, or a request for a key that this device lacks
     /// too. A holder that has left answers no user who joined after that.
-    pub fn needs_announced_keys(&mut self, topic: Topic) -> Result<bool, Error> {
+    pub fn needs_blocking_keys(&mut self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT DISTINCT key_id FROM key_requests WHERE topic = ?";
         let requested_ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
         let key_ids = self.list_blocking_keys(topic)?;
@@ -35,7 +35,7 @@ impl Transaction<'_> {
     }
 
     /// Requests the keys that block `topic`, once from each likely holder.
-    pub(crate) fn request_announced_keys(&mut self, topic: Topic) -> Result<(), Error> {
+    pub(crate) fn request_blocking_keys(&mut self, topic: Topic) -> Result<(), Error> {
         let group = self.get_joined_group(topic)?;
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
         let (mut due_ids, mut logs) = (BTreeSet::new(), Vec::new());

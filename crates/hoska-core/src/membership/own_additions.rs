@@ -12,12 +12,11 @@ const REMOVED_CONCURRENTLY: &str = "a concurrent removal or leave of the user ha
 
 impl Transaction<'_> {
     /// Records the users whom the events `ids`, which this device has just authored, add to `previous_view`.
-    pub fn announce_events(
+    pub fn track_additions(
         &mut self,
         group: &Group,
         ids: &[EventId],
         previous_view: &View,
-        _: bool,
     ) -> Result<(), Error> {
         for &id in ids {
             let Some(envelope) = self.find_envelope(id)? else { continue };

@@ -75,7 +75,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         let group = self.get_joined_group(topic)?;
-        self.announce_events(&group, &event_ids, &previous_view, needs_sync)?;
+        self.track_additions(&group, &event_ids, &previous_view)?;
         restored.retain(|membership_gap| {
             !group.list_membership_gaps().iter().any(|it| it.user == membership_gap.user)
         });

@@ -88,9 +88,9 @@ impl Transaction<'_> {
         }
         self.review_restored_drafts(topic)?;
         if self.find_blocker(topic)? == Some(BlockerKind::UnopenedKey)
-            && self.needs_announced_keys(topic)?
+            && self.needs_blocking_keys(topic)?
         {
-            self.request_announced_keys(topic)?;
+            self.request_blocking_keys(topic)?;
         }
         let keeps_work = match self.seal_outbox(topic, timing)? {
             None => self.has_outbox_entries(topic)?,
