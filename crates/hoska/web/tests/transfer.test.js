@@ -130,6 +130,7 @@ testEachScreen(
     await findRow(page, "Evacuate now").getByRole("button", { name: "Dismiss" }).click();
     await page.locator(".urgent-bar").waitFor({ state: "hidden" });
     await bao.waitForUnreadCount(groupId, 0);
+    await bao.waitUntilFull();
     await page.getByRole("main").getByText("This device is full").waitFor();
 
     await findComposerInput(page).fill("We are leaving");

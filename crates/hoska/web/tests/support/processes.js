@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -149,8 +149,26 @@ export class Device {
       this,
       await this.#daemon.start(commandArguments, join(directory, "api.json"), wrapper),
     );
-    const fillerPath = this.#daemon.resolvePath(join(directory, "filler"));
-    await assert.rejects(writeFile(fillerPath, Buffer.alloc(16 * 1024 ** 2)), { code: "ENOSPC" });
+    await this.#fillDisk();
+  }
+
+  /**
+   * Waits until the device needs its reserve. Truncating its WAL can free enough for a few writes, so
+   * the other program takes that space too.
+   */
+  waitUntilFull() {
+    return waitUntil("is_storage_full is set", async () => {
+      if ((await this.call("GET", "status")).is_storage_full) return true;
+      await this.#fillDisk();
+      const { device_id } = await this.getIdentity();
+      await this.call("PUT", `devices/${device_id}/name`, { name: randomUUID() });
+      return false;
+    });
+  }
+
+  async #fillDisk() {
+    const path = this.#daemon.resolvePath(join(`${this.#directory}-tmpfs`, "filler"));
+    await assert.rejects(appendFile(path, Buffer.alloc(16 * 1024 ** 2)), { code: "ENOSPC" });
   }
 
   pause() {
