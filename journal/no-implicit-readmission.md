@@ -47,6 +47,17 @@ prompt would offer that member the history from before its addition.
 The simulator found two faults in my first version. A concurrent event between a junior ratifier's new grant and its ratification hid the gap, because I required that no event lay between
 them; now only the ratifier's own events count. And a blocked device recorded an answer to a key request as if it had sent the secret, and did not answer again after the block.
 
+## Counts
+
+No seed failed in these runs. I did not run the same seeds on the earlier code, whose simulator has no such counts.
+
+| Seeds | Members with a gap | Drafts blocked at the end | Of those, by a returned creator with no admin to readmit her |
+|---|---|---|---|
+| 200 ordinary, from 7,200,000 | 0 | 9 | 0 |
+| 200 that force blockers, from 5,200,000,000 | 3, each closed by a restoration | 91 | 67 |
+
+The last figure is the main cost: where the creator returns, the only exit is often a successor group.
+
 ## Cost
 
 - A thief with the creator's device can stop a group until another admin readmits the creator, or for good if there is none. It must act before the first sync after its revocation, or reach
