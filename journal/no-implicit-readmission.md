@@ -47,6 +47,20 @@ prompt would offer that member the history from before its addition.
 The simulator found two faults in my first version. A concurrent event between a junior ratifier's new grant and its ratification hid the gap, because I required that no event lay between
 them; now only the ratifier's own events count. And a blocked device recorded an answer to a key request as if it had sent the secret, and did not answer again after the block.
 
+## Who may restore
+
+I had assumed that an admin's call is an honest decision. An independent tester (a model) had the removed admin add its accomplice *as an admin*. The ratification kept that role, the accomplice
+restored its own gap, and members shared the keys.
+
+| Rule | Result |
+|---|---|
+| Nobody restores itself. | The accomplice adds a second admin who does. |
+| Only an admin who can read under the key restores it. | Safe, but an honest admin who joined later could no longer readmit anybody with the missed messages. |
+| No admin whose own addition was in doubt under the key restores it, nor one whose authority comes from such an admin without a member of that time between. | Chosen. |
+
+The rule governs sharing and the list of gaps, not entitlement, so stored histories are judged as before. Its cost: if only such admins remain, the gap stays.
+A restoration of this kind that an earlier release has authored no longer yields secrets, also not for a device that is linked later.
+
 ## Counts
 
 No seed failed in these runs. I did not run the same seeds on the earlier code, whose simulator has no such counts.

@@ -8,8 +8,8 @@ It did not review the rewritten `hoska-relay/tests/core/invitations.rs` line by 
 
 | Change | Finding | Request |
 |---|---|---|
-| `overload::hot_group_that_fills_an_edge_...`: 6,000 sends instead of 3,000 | A raised limit. The reason given is that some sends now stay queued. | Keep 3,000, and count sealed messages. |
-| `completeness::full_fallback_replicas_copy_nothing_...` | It checks one message instead of an empty store, also on a relay outside the replica set. | Keep the empty store there if it holds. |
+| `overload::hot_group_that_fills_an_edge_...`: 6,000 sends instead of 3,000 | A raised limit. The reason given is that some sends now stay queued. | Done: its author reports that it passes with 3,000 sealed messages. |
+| `completeness::full_fallback_replicas_copy_nothing_...` | It checks one message instead of an empty store, also on a relay outside the replica set. | Done: it asserts exactly the two control events that those relays now get. |
 | Simulator: a reverted removal exempts a draft, and makes its blocker true | It counts void removals that the device never had in effect. A revoked phone that could stop a group would pass. | Count only applied removals. An engine test now has that history. |
 | Simulator: a held draft has no deadline with two relays down or any link cut | Quorums promise evidence in some of those states. | Derive it from the read quorum. |
 | Simulator: exits are sought among the remedies that devices offer | A device that offers none is counted, and is no violation. | Take the available admins from the model. |

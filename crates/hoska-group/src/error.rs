@@ -115,6 +115,12 @@ pub enum AuthorError {
     /// The group would have members and no admin.
     #[error("the last admin must make another member admin, or close the group")]
     LastAdmin,
+    /// The admin was dropped itself when the messages were sent, or was added by one who was.
+    #[error(
+        "this admin, or the one who added it, has missed those messages too; an admin who was a \
+         member at that time must restore them"
+    )]
+    CannotRestore,
     /// An admin has closed the group.
     #[error("the group is closed")]
     Closed,

@@ -191,7 +191,11 @@ impl Transaction<'_> {
         }
         // The events are discarded. They show that the grant is permitted now.
         let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        group.grant(signer.as_local(), &contacts, role, &mut self.memory.environment.rng)?;
+        let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
+        match admission.is_readmission {
+            true => group.readmit(local, &contacts, role, rng)?,
+            false => group.grant(local, &contacts, role, rng)?,
+        };
         self.check_restorable(topic, admission)?;
         for inbox in admission.iter_inboxes() {
             self.track_unsaved_grant(

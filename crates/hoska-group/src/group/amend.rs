@@ -385,7 +385,7 @@ impl Group {
         items
     }
 
-    fn amend(
+    pub(crate) fn amend(
         &self,
         local: LocalDevice,
         amendment: Amendment,

@@ -152,11 +152,20 @@ impl Group {
         let gaps = if is_readmission { self.list_membership_gaps() } else { &[] };
         let gaps = gaps.iter().filter(|gap| is_granted(gap.user));
         let mut restorations = Vec::from_iter(gaps.map(|gap| gap.to_restoration()));
+        let admin = local.log.user_id();
         for dropped in self.list_dropped_users() {
             let user = dropped.contact.log.user_id();
             if is_granted(user) && (is_readmission || self.is_restored_by_grant(&dropped)) {
-                restorations.push(Amendment::Restore { user, since: dropped.missed_since });
+                let restoration = Amendment::Restore { user, since: dropped.missed_since };
+                // A grant that stands leaves a gap, which another admin can restore.
+                if is_readmission || dropped.is_grant_void || self.can_restore(admin, &restoration)
+                {
+                    restorations.push(restoration);
+                }
             }
+        }
+        if self.is_admin(admin) && !restorations.iter().all(|it| self.can_restore(admin, it)) {
+            return Err(AuthorError::CannotRestore);
         }
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);

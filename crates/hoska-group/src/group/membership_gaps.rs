@@ -5,7 +5,7 @@ use hoska_wire::{Epoch, EventId};
 use super::Group;
 use crate::amendment::Amendment;
 use crate::identity::UserId;
-use crate::membership::{Evaluation, GapStart};
+use crate::membership::{Evaluation, GapStart, KeyView};
 
 /// The keys that a member has missed by a void grant, removal or leave, or before the ratification of
 /// its grant, and that no restoration covers.
@@ -37,6 +37,32 @@ impl Group {
         !self.list_gap_starts(&mut Evaluation::new(&self.change_log, &changes, &[])).is_empty()
     }
 
+    /// Returns true if devices give `user` the secret of `key`.
+    pub(super) fn may_get_secret(&self, user: UserId, key: &KeyView) -> bool {
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
+        key.has_member(user)
+            || self.dag.find_key(key.id).is_some_and(|index| {
+                evaluation.is_restored_independently(user, &self.dag[index].changes)
+            })
+    }
+
+    /// Returns false if devices would not share every key that `restoration` by `admin` covers.
+    pub(super) fn can_restore(&self, admin: UserId, restoration: &Amendment) -> bool {
+        let Amendment::Restore { user, since } = restoration else { return true };
+        let changes = self.collect_changes();
+        let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
+        let keys = self.dag.iter_nodes().filter(|node| {
+            node.is_key() && since.iter().any(|&start| self.follows(node.id, start))
+        });
+        let mut pasts = Vec::from_iter(keys.map(|node| &node.changes));
+        pasts.dedup();
+        pasts.into_iter().all(|past| {
+            evaluation.can_restore(admin, past)
+                || Evaluation::new(&self.change_log, past, &[]).is_member(*user)
+        })
+    }
+
     fn list_gap_starts(&self, evaluation: &mut Evaluation) -> Vec<GapStart> {
         let members = self.get_current_view().members.iter();
         members.filter_map(|member| evaluation.find_gap_start(member.user)).collect()
@@ -59,7 +85,7 @@ impl Group {
             for (start, gap) in starts.iter().zip(&mut gaps) {
                 if start.may_contain(past)
                     && !earlier.is_member(start.user)
-                    && !evaluation.is_restored(start.user, past)
+                    && !evaluation.is_restored_independently(start.user, past)
                 {
                     gap.keys.extend(keys.iter().map(|key| (key.epoch, key.id)));
                 }

@@ -135,7 +135,8 @@ impl Group {
         let select_key = |&key_id: &EventId| {
             let control_key = self.get_control_key(key_id)?;
             let is_entitled = |_: &Secret| {
-                self.get_key_view(key_id).is_some_and(|key| self.is_entitled(recipient.user, &key))
+                self.get_key_view(key_id)
+                    .is_some_and(|key| self.may_get_secret(recipient.user, &key))
             };
             let secret = get_secret(key_id).filter(is_entitled);
             Some((

@@ -153,8 +153,17 @@ impl Evaluation<'_> {
 
     /// Returns true if a restoration entitles `user` to a key whose past is `key_past`.
     pub(crate) fn is_restored(&mut self, user: UserId, key_past: &IndexSet) -> bool {
+        !self.list_restorations(user, key_past).is_empty()
+    }
+
+    /// Lists the restorations that entitle `user` to a key whose past is `key_past`.
+    pub(super) fn list_restorations(
+        &mut self,
+        user: UserId,
+        key_past: &IndexSet,
+    ) -> Vec<ChangeIndex> {
         let (change_log, record) = (self.change_log, self.change_log.get_record(user));
-        record.restorations.iter().any(|(change, since)| {
+        let restorations = record.restorations.iter().filter(|(change, since)| {
             // The restoring admin has not judged a removal that it did not know.
             let is_unknown = |removal: &RemovalRecord| {
                 !removal.is_demotion
@@ -166,7 +175,8 @@ impl Evaluation<'_> {
                 && since.iter().any(|&cause| key_past.contains(cause))
                 && !record.removals.iter().any(is_unknown)
                 && !self.is_void(*change)
-        })
+        });
+        restorations.map(|(change, _)| *change).collect()
     }
 
     /// Returns the epoch below which `user` is entitled to no key.

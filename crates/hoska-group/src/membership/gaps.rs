@@ -1,7 +1,7 @@
 //! The changes after which a member was dropped, and may have missed keys. Only an admin's call restores
 //! those: a grant can be younger than the messages under them, and nothing in the history shows that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_wire::EventId;
 
@@ -72,6 +72,64 @@ impl Evaluation<'_> {
 
     pub(crate) fn is_member(&mut self, user: UserId) -> bool {
         !self.list_live_grants(user).is_empty()
+    }
+
+    /// Like [`Self::is_restored`], by a restoration for which devices share the key's secret. An admin
+    /// whose own addition was in doubt under that key may be an accomplice, and so may those it has added.
+    pub(crate) fn is_restored_independently(&mut self, user: UserId, key_past: &IndexSet) -> bool {
+        self.has_independent_restoration(user, key_past, &mut BTreeMap::new())
+    }
+
+    /// Returns false if a restoration by the admin `user` would not be independent for a key.
+    pub(crate) fn can_restore(&mut self, user: UserId, key_past: &IndexSet) -> bool {
+        let (change_log, grant) = (self.change_log, self.find_admin_grant(user));
+        let chain = grant.into_iter().flat_map(|it| change_log.iter_authority_chain(it.change));
+        let granters = chain.map(|change| change_log.changes[change].author.user);
+        self.are_independent([user].into_iter().chain(granters), key_past, &mut BTreeMap::new())
+    }
+
+    /// `results` has false for the users that are being evaluated, so none supports its own restoration.
+    fn has_independent_restoration(
+        &mut self,
+        user: UserId,
+        key_past: &IndexSet,
+        results: &mut BTreeMap<UserId, bool>,
+    ) -> bool {
+        if let Some(&result) = results.get(&user) {
+            return result;
+        }
+        results.insert(user, false);
+        let change_log = self.change_log;
+        let result = self.list_restorations(user, key_past).into_iter().any(|restoration| {
+            let chain = change_log.iter_authority_chain(restoration);
+            let authors = chain.map(|change| change_log.changes[change].author.user);
+            self.are_independent(authors, key_past, results)
+        });
+        results.insert(user, result);
+        result
+    }
+
+    /// `admins` are an admin, its granter and so on. The first who may read under the key vouches.
+    fn are_independent(
+        &mut self,
+        admins: impl Iterator<Item = UserId>,
+        key_past: &IndexSet,
+        results: &mut BTreeMap<UserId, bool>,
+    ) -> bool {
+        let mut earlier = Evaluation::new(self.change_log, key_past, &[]);
+        for admin in admins {
+            if earlier.is_member(admin) {
+                return true;
+            }
+            let was_in_doubt = self.iter_grants(admin).any(|grant| {
+                let causes = self.list_objecting_changes(grant, Self::list_all_objections);
+                causes.into_iter().any(|cause| key_past.contains(cause))
+            });
+            if was_in_doubt {
+                return self.has_independent_restoration(admin, key_past, results);
+            }
+        }
+        true
     }
 
     /// Returns true if `grant` stands, or an admin who was too junior to ratify it has replaced it by one

@@ -324,3 +324,26 @@ fn revoked_device_of_a_suspended_user_decrypts_nothing_of_the_ratification() {
     assert!(alice.group().is_live(laptop.author()));
     assert_boundary(&[&phone], &alice, &[earlier], &alice.applied[start..]);
 }
+
+#[test]
+fn no_secret_is_shared_for_a_ratified_admin_that_restores_itself_with_a_modified_client() {
+    let [mut alice, mut bob] = create_members(["alice", "bob"]);
+    let mut mallory = Device::new("mallory");
+    promote(&mut alice, &mut bob);
+    alice.remove_unsynced(&bob);
+    let secret = alice.send("secret");
+    bob.grant(&mallory, Role::Admin).unwrap();
+    alice.pull(&bob);
+    let since = alice.group().find_dropped_user(mallory.user()).unwrap().causes;
+    assert_eq!(alice.decide(SyncProgress::Messages, &[&bob]), 1);
+    mallory.pull(&alice);
+    let restoration = crate::amendment::Amendment::Restore { user: mallory.user(), since };
+    mallory.commit(|group, local, rng| group.amend(local, restoration, rng)).unwrap();
+    alice.pull(&mallory);
+    let key = alice.group().get_key_view(secret.header().key_id().unwrap()).unwrap();
+    assert!(alice.group().is_entitled(mallory.user(), &key), "the restoration must be valid");
+
+    mallory.request_keys(&alice);
+    assert!(!mallory.can_read(&secret));
+    assert_eq!(alice.group().list_membership_gaps()[0].user, mallory.user());
+}

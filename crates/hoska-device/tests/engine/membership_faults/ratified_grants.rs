@@ -119,3 +119,27 @@ fn member_whose_readmission_is_ratified_blocks_nobody() {
     assert_eq!(target.get_texts(group), ["welcome"]);
     assert_eq!(alice.get_group(group).unwrap().members_with_absence, []);
 }
+
+#[test]
+fn ratified_admin_restores_neither_itself_nor_through_an_admin_that_it_adds() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut admin, mut bob, mut accomplice]) = create_team(relay);
+    let mut second = Peer::create_user("second");
+    alice.remove(group, &mut admin);
+    alice.send_text(group, "secret");
+    add_member(relay, group, &mut admin, &mut accomplice, Role::Admin);
+    relay.connect(&mut [&mut alice, &mut bob, &mut accomplice]);
+    add_member(relay, group, &mut accomplice, &mut second, Role::Admin);
+    let user_id = accomplice.get_user_id();
+    for restorer in [&mut accomplice, &mut second] {
+        restorer.finish_sync(group);
+        let error = restorer.readmit_users(group, &[user_id]).unwrap_err();
+        assert!(error.to_string().contains("has missed those messages too"), "{error}");
+    }
+    relay.connect(&mut [&mut alice, &mut bob, &mut accomplice, &mut second]);
+    assert_eq!(accomplice.get_texts(group), NO_TEXTS);
+
+    assert_eq!(alice.restore_absent_users(group).unwrap(), [user_id]);
+    relay.connect(&mut [&mut alice, &mut accomplice]);
+    assert_eq!(accomplice.get_texts(group), ["secret"]);
+}
