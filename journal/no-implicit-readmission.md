@@ -58,6 +58,9 @@ restored its own gap, and members shared the keys.
 | Only an admin who can read under the key restores it. | Safe, but an honest admin who joined later could no longer readmit anybody with the missed messages. |
 | No admin whose own addition was in doubt under the key restores it, nor one whose authority comes from such an admin without a member of that time between. | Chosen. |
 
+The same tester then had the removed admin's stale device readmit a dropped user itself. The ratification accepted that `Restore`, which also covered the keys after the removal.
+So a restoration does not count for a key whose past has an objection to it. That user is entitled and gets no secret, so it holds those messages, and replies to them, until an admin restores its gap.
+
 The rule governs sharing and the list of gaps, not entitlement, so stored histories are judged as before. Its cost: if only such admins remain, the gap stays.
 A restoration of this kind that an earlier release has authored no longer yields secrets, also not for a device that is linked later.
 

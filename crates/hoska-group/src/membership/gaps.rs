@@ -103,7 +103,11 @@ impl Evaluation<'_> {
         let result = self.list_restorations(user, key_past).into_iter().any(|restoration| {
             let chain = change_log.iter_authority_chain(restoration);
             let authors = chain.map(|change| change_log.changes[change].author.user);
-            self.are_independent(authors, key_past, results)
+            // Its author had lost the role under that key, and no ratification judges missed keys.
+            let objections = self.list_objections(restoration);
+            let mut carriers = objections.iter().flat_map(|objection| &objection.carriers);
+            !carriers.any(|&carrier| key_past.contains(carrier))
+                && self.are_independent(authors, key_past, results)
         });
         results.insert(user, result);
         result

@@ -143,3 +143,28 @@ fn ratified_admin_restores_neither_itself_nor_through_an_admin_that_it_adds() {
     relay.connect(&mut [&mut alice, &mut accomplice]);
     assert_eq!(accomplice.get_texts(group), ["secret"]);
 }
+
+#[test]
+fn ratified_readmission_by_a_removed_admin_gives_no_message_from_after_that_removal() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut admin, mut bob, mut joiner]) = create_team(relay);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    alice.remove(group, &mut bob);
+    relay.connect(&mut [&mut alice]);
+    bob.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+    forward_export(relay, &mut bob);
+    relay.connect(&mut [&mut alice, &mut admin, &mut joiner]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Dropped);
+
+    alice.remove(group, &mut admin);
+    alice.send_text(group, "secret");
+    admin.readmit_users(group, &[joiner.get_user_id()]).unwrap();
+    relay.connect(&mut [&mut admin]);
+    relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
+    assert_eq!(joiner.get_texts(group), NO_TEXTS);
+
+    assert_eq!(alice.restore_absent_users(group).unwrap(), [joiner.get_user_id()]);
+    relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(joiner.get_texts(group), ["secret"]);
+}
