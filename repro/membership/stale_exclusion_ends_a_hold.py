@@ -54,7 +54,9 @@ def revoke_setting_author(cluster: Cluster) -> bool:
 
 def ratify_backdated_release(cluster: Cluster) -> str:
     """Return the setting after a removed admin's `allow` has met its remover."""
-    alice, admin, member = (create_user(cluster, name).start() for name in ("alice", "admin", "bob"))
+    alice, admin, member = (
+        create_user(cluster, name).start() for name in ("alice", "admin", "bob")
+    )
     group_id = alice.create_group("group", [member])
     alice.add_members(group_id, [admin], role="admin")
     wait_for_membership([admin, member], group_id)
