@@ -13,10 +13,11 @@ loaded machine, so "held" means that one run showed nothing. The runs with quoru
 | A removed admin sets `allow` and hands that to a member who lacks its removal, whose held draft it then reads. | No setting | A trade-off, now in the threat model |
 | One export that nobody received made relays invite a revoked device, which read the group's name, members and a message. | No | Fixed before it landed: [script](../repro/membership/undelivered_export_invites_a_revoked_device.md) |
 | Relays that were added during an outage made a cutoff final, and a saved message was marked in 10 of 24 groups. | No | Fixed: [script](../repro/operator/added_relays_finalize_a_cutoff_without_a_saved_message.md) |
-| A removed admin adds an accomplice as an admin. After the ratification it restores its own absence, and reads messages from before its addition. | Yes | Open: [script](../repro/membership/ratified_admin_restores_its_own_absence.md) |
+| A removed admin adds an accomplice as an admin. After the ratification it restores its own absence, and reads messages from before its addition. | Yes | Fixed: [script](../repro/membership/ratified_admin_restores_its_own_absence.md) |
+| A removed admin's stale device readmits a dropped user. The ratification confirms that restoration, and the user reads messages from after the removal. It was found by reading the fix of the row above. | Yes | Fixed: [script](../repro/membership/removed_admin_readmits_a_dropped_user.md) |
 
-Each is one step away from a history that the design had listed: one more export, one more directory change, or another role. The listed histories all passed. Three finds have
-the same cause: a ratification confirms whatever a removed admin did, and a new feature trusted that result. Every new amendment or admin call should be tried once by a
+Most are one step away from a history that the design had listed: one more export, one more directory change, or another role. The listed histories all passed. Three finds have
+the same cause: a ratification confirms whatever a removed admin did, and the code that seals or shares trusted that result. Every new amendment or admin call should be tried once by a
 removed admin's stale device, and once by an admin whom that device has added.
 
 ## What held
