@@ -28,7 +28,7 @@ removed admin's stale device, and once by an admin whom that device has added.
 | Lookups | With 5 of 12 relays down, 5 of 10 additions waited with `incomplete_lookup`, also across a restart and an export. The override, a cancellation and `allow` each ended the wait, and only the last set `sealed_unsynced`. |
 | A returning creator | She also demotes or removes her remover, promotes another member, or readmits herself. Senders that were offline, restored or recovered stayed blocked. Her leave and a readmission ended the block, and she read nothing from the time of her removal. |
 | Unopened keys | The block survived a restart and a restore, and bound a new sibling, an addition and a rename. A dismissal, an earlier member and the removed member each ended it. |
-| Absences | A ratified member gained nothing by a link, a recovery, a second addition, or a removal and a new addition. A recovered admin could restore it. |
+| Absences | A ratified member gained nothing by a link, a recovery, a second addition, or a removal and a new addition. A recovered admin could restore it. After the fixes, a revoked device gained nothing by a stale readmission or by adding an admin. |
 | Link requests | Another user was refused, also after a restart and with a truncated request. |
 | Invitations | Two forwarders in a row, a LAN peer as the forwarder, a sender killed as soon as its message was saved, all relays wiped, and a file of 74fb5d5. |
 | Pending exclusions | They survived a restart and a restore. They ended after a leave, closure, deletion, self-demotion, reset or directory change, and on a blocked or revoked device. |
