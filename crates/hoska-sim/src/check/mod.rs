@@ -57,6 +57,8 @@ pub enum Promise {
     SavedStands,
     /// A removal that was saved before a sender reconnects binds it while one relay is faulty.
     SavedRemovalBinds,
+    /// A removal that is reported as binding binds every seal that is not marked `sealed_unsynced`.
+    BindingRemovalBinds,
     /// Nobody can decrypt a message that was written before its author added them.
     DraftBeforeGrant,
     /// A device seals nothing for a user whose removal it has applied, until it applies a further

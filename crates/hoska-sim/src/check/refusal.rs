@@ -68,6 +68,7 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
     }
     for device in list_sides(simulation).into_iter().flat_map(|side| side.devices) {
         check_grants_are_sealed(simulation, device)?;
+        check_exclusions_are_binding(simulation, device)?;
         simulation.observe_operations(device)?;
         for (index, (id, state)) in simulation.records[device].operations.clone() {
             let is_final = match state {
@@ -91,5 +92,20 @@ pub fn check_outboxes(simulation: &mut Simulation) -> Result<(), Violation> {
             ensure!(is_final, Refusal, "message {index} is still {state:?} on device {device}");
         }
     }
+    Ok(())
+}
+
+/// Checks that the connected `device` lists no exclusion as pending while every relay is honest.
+fn check_exclusions_are_binding(
+    simulation: &mut Simulation,
+    device: usize,
+) -> Result<(), Violation> {
+    let exclusions = simulation.engine(device).list_pending_exclusions()?;
+    let has_dishonest_relay = simulation.world.relays.iter().any(|it| it.misbehavior.is_some());
+    ensure!(
+        exclusions.is_empty() || has_dishonest_relay || simulation.records[device].is_cut_off(),
+        Refusal,
+        "device {device} still lists {exclusions:?} as pending"
+    );
     Ok(())
 }

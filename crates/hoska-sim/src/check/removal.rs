@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::ensure;
+use super::expectations::binding::check_bindings;
 use super::expectations::check_secrecy;
 use crate::model::{
     Adversary, Author, Body, Event, EventSet, History, Id, Log, Notice, SharedKey, View,
@@ -133,6 +134,8 @@ pub fn check_ciphertexts(simulation: &mut Simulation) -> Result<(), Violation> {
         let decrypted = adversary.decrypt_all(author.device);
         let check_count = check_secrecy(simulation, author, &decrypted)?;
         simulation.summary.count("decryptions that users expect to fail", check_count);
+        let check_count = check_bindings(simulation, author, &decrypted)?;
+        simulation.summary.count("decryptions that a binding exclusion forbids", check_count);
         let generations = history.list_generations(author.user);
         for event in history.iter_events() {
             let seal = &simulation.seals[&event.id];

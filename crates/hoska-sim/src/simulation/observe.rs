@@ -111,6 +111,9 @@ impl Simulation {
             self.observe_entry(device, entry)?;
         }
         self.records[device].record_effective_removals(&self.history);
+        if status.pending_exclusions > 0 || previous.pending_exclusions > 0 {
+            expectations::binding::record_pending_exclusions(self, device)?;
+        }
         if status.unsaved > 0 || previous.unsaved > 0 {
             self.observe_operations(device)?;
         }
@@ -152,6 +155,7 @@ impl Simulation {
             self.seals.insert(id, seal);
             if call_index.is_some() {
                 expectations::record_message(self, device, id);
+                expectations::binding::record_seal(self, device, id);
             }
             self.summary.count("events authored", 1);
         } else {
@@ -187,6 +191,7 @@ impl Simulation {
                     .report(format!("device {device} has lost message {index}: {error}"))
             })?;
             refusal::check_operation(self, device, index, state, &operation)?;
+            expectations::binding::record_operation(self, &operation);
             if operation.state == OperationState::Saved {
                 self.world.trace.print(self.get_time(), || {
                     format!("  device {device}: message {index} is saved")

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_device::model::{Change, FeedEntry, NewMessage, OperationId, OperationState, Status};
+use hoska_device::model::{
+    Change, FeedEntry, NewMessage, OperationId, OperationState, PendingExclusion, Status,
+};
 
 use crate::check::admission::QueuedGrant;
 use crate::check::expectations::GrantCall;
@@ -47,6 +49,8 @@ pub struct Record {
     removal_reports: BTreeSet<Id>,
     /// The removals that have ended a creator's original grant in its view after some commit.
     pub effective_removals: BTreeSet<Id>,
+    /// The exclusions that it has last listed as not yet binding.
+    pub pending_exclusions: Vec<PendingExclusion>,
     /// The calls by which the device has added users.
     pub grant_calls: Vec<GrantCall>,
     /// The accepted additions, promotions and readmissions that are still in its outbox.
@@ -88,6 +92,7 @@ impl Record {
             withdrawn_causes: BTreeSet::new(),
             removal_reports: BTreeSet::new(),
             effective_removals: BTreeSet::new(),
+            pending_exclusions: Vec::new(),
             grant_calls: Vec::new(),
             queued_grants: Vec::new(),
         }

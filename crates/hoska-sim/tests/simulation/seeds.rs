@@ -39,6 +39,7 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         "calls refused by a full disk",
         "changes of unsynced_sealing",
         "deadlines checked",
+        "decryptions that a binding exclusion forbids",
         "decryptions that must fail",
         "decryptions that must succeed",
         "deadlines extended by a backlog",

@@ -3,6 +3,7 @@
 //! These checkers use the model to decode and decrypt events, but evaluate no membership rule. They
 //! can therefore fail where the product and the model follow the same bad rule.
 
+pub mod binding;
 mod calls;
 mod membership;
 mod relay_faults;
@@ -12,6 +13,7 @@ mod secrecy;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::binding::Bindings;
 pub use self::calls::{Exclusion, ExclusionKind, GrantCall};
 use self::relay_faults::RelayFaults;
 pub use self::saved_events::{check_mark, was_saved_first};
@@ -34,6 +36,7 @@ pub struct Expectations {
     pub export_time: Option<Duration>,
     /// An export seals drafts without a sync.
     pub exporting_device: Option<usize>,
+    bindings: Bindings,
     relay_faults: RelayFaults,
     reconnections: Reconnections,
 }

@@ -11,6 +11,8 @@ use crate::world::{ProcessState, World};
 pub struct RelayFaults {
     /// When each relay was last faulty.
     fault_times: BTreeMap<usize, Duration>,
+    /// When each relay was last dishonest, or lost data.
+    untrusted_times: BTreeMap<usize, Duration>,
     /// When a partition was last in force.
     partition_time: Option<Duration>,
     /// When a device and a relay last failed to reach each other.
@@ -31,6 +33,11 @@ impl RelayFaults {
         let relays = (0..world.relays.len()).filter(|&index| is_faulty(world, index));
         let now = world.network.now;
         self.fault_times.extend(relays.chain(relay).map(|relay| (relay, now)));
+        let has_lost_data =
+            matches!(step, Step::WipeRelay(_) | Step::CorruptLog(_) | Step::RollBack(_));
+        let untrusted = (0..world.relays.len()).filter(|&index| is_dishonest(world, index));
+        self.untrusted_times
+            .extend(untrusted.chain(relay.filter(|_| has_lost_data)).map(|relay| (relay, now)));
         self.partition_time = world.network.partition.as_ref().map(|_| now).or(self.partition_time);
         for device in 0..world.devices.len() {
             let relays = (0..world.relays.len()).filter(|&it| is_separated(world, device, it));
@@ -42,6 +49,16 @@ impl RelayFaults {
     pub fn is_tolerated_since(&self, world: &World, start_time: Duration) -> bool {
         let relays = 0..world.relays.len();
         relays.filter(|&relay| self.was_faulty_since(world, relay, start_time)).count() <= 1
+    }
+
+    /// Returns whether every read quorum has met every write quorum in an honest relay with its data
+    /// since `start_time`. Outages do not matter for that, except among three relays.
+    pub fn has_quorums_since(&self, world: &World, start_time: Duration) -> bool {
+        let is_untrusted = |&relay: &usize| {
+            is_dishonest(world, relay) || self.untrusted_times.get(&relay) >= Some(&start_time)
+        };
+        let relay_count = world.setup.relay_count.min(world.operator.count_relays_in_service());
+        (0..world.relays.len()).filter(is_untrusted).count() <= usize::from(relay_count > 3)
     }
 
     pub fn was_faulty_since(&self, world: &World, relay: usize, start_time: Duration) -> bool {
@@ -80,9 +97,12 @@ fn is_faulty(world: &World, index: usize) -> bool {
     is_stopped
         || is_cut_off
         || network.links.contains_key(&node)
-        || relay.misbehavior.is_some()
-        || relay.has_discarded
+        || is_dishonest(world, index)
         || relay.is_full
         || has_slow_disk(relay)
         || is_refusing_connections(relay)
+}
+
+fn is_dishonest(world: &World, index: usize) -> bool {
+    world.relays[index].misbehavior.is_some() || world.relays[index].has_discarded
 }

@@ -27,6 +27,13 @@ struct Reconnection {
     saved_events: Vec<(Id, Vec<usize>)>,
 }
 
+impl Reconnections {
+    /// Returns when `device` last started or came online.
+    pub fn find_time(&self, device: usize) -> Option<Duration> {
+        self.latest.get(&device).map(|reconnection| reconnection.time)
+    }
+}
+
 /// Call it when `device`, which is stopped or offline, is about to connect.
 pub fn record_reconnection(simulation: &mut Simulation, device: usize) {
     let network = simulation.engine(device).get_network();
@@ -110,7 +117,12 @@ pub fn check_secrecy(
 }
 
 /// Returns whether `control` is for the sender of `message`, and excludes `reader` for good.
-fn excludes(simulation: &Simulation, control: &Event, message: &Event, reader: Author) -> bool {
+pub(super) fn excludes(
+    simulation: &Simulation,
+    control: &Event,
+    message: &Event,
+    reader: Author,
+) -> bool {
     let (history, body) = (&simulation.history, simulation.history.get_control(control.id));
     let get_final_view = || history.evaluate_view(&history.list_control_events(control.topic));
     let is_removed = || {
