@@ -160,7 +160,7 @@ class History:
 
     def get_revocations(self):
         """Return the successful revocations and resets, unless a later reset has kept their
-        target.
+        target, or an earlier one has excluded the revoking device.
         """
         resets = [call for call in self.calls if call["action"] == "reset"]
         return [
@@ -168,12 +168,30 @@ class History:
             for call in self.calls
             if call["action"] in ("revoke", "reset")
             and call["status"]
+            and not (call["action"] == "revoke" and self.is_excluded_by_reset(call, resets))
             and not any(
-                r["end"] > call["time"] - 1
-                and call["target_device"] in r["kept"] + [self.stores[r["store"]]["device_id"]]
+                r["end"] > call["time"] - 1 and call["target_device"] in self.list_kept_devices(r)
                 for r in resets
             )
         ]
+
+    def list_kept_devices(self, reset):
+        return [*reset["kept"], self.stores[reset["store"]]["device_id"]]
+
+    def is_excluded_by_reset(self, call, resets):
+        """Return whether the last reset of the caller's user before `call` has excluded the calling
+        device. That reset discards whatever the device signs afterwards.
+        """
+        caller = self.stores[call["store"]]
+        start = min(s["start"] for s in self.stores if s["device_id"] == caller["device_id"])
+        earlier = [
+            r
+            for r in resets
+            if self.stores[r["store"]]["user"] == caller["user"]
+            and start < r["time"] < call["time"]
+            and r["status"]
+        ]
+        return bool(earlier) and caller["device_id"] not in self.list_kept_devices(earlier[-1])
 
     def get_outages(self, store):
         """Return the intervals in which `store` could not exchange events with every relay."""
