@@ -31,6 +31,8 @@ late message. The first three showed nothing new; the goals test found [a bug](v
 
 Seed 2052000542 reported a lost feed entry whose `is_duplicate` had changed with a mark, as the API documents. It was [a bug, now fixed](mark-rewrites-a-feed-entry.md).
 
+Four later exemptions were [judged against the promises](../simulator-exemptions.md), and three of them deleted.
+
 **Not reached.** The exemptions of the black-box check (K85); the loosened
 failover bound (K86); scenarios that pass or fail with any change of timing (K88); 
 and the faults that the simulator lacks (K90). The 661 deliveries that a fleet run of 0.1.0

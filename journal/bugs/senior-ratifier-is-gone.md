@@ -1,6 +1,6 @@
 # A suspended admin stays dropped while the only senior admin is away
 
-Rank 2. Status: open, tried without success.
+Rank 2. Status: unavoidable; the user is told and can be readmitted.
 
 **Found by** the simulator, seed 65002280.
 
@@ -14,4 +14,4 @@ A timeout has the same result whenever the senior admin is only offline. Readmit
 
 So the device waits. The junior admin sees `dropped_count`, and a readmission restores the role and the messages.
 
-**Test.** The expected failure `open-violations/senior-ratifier-is-gone-65002280`.
+**Test.** `unavoidable_drops.rs` in the simulator replays `regressions/senior-ratifier-is-gone-65002280`, and checks the notice, the prompt and the readmission.
