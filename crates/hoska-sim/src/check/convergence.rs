@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_device::model::{self, MAX_PAGE_LENGTH, Membership, Order, Role};
+use hoska_device::model::{self, MAX_PAGE_LENGTH, Membership, Order, Role, UnsyncedSealing};
 use hoska_device::{Engine, Error};
 use hoska_wire::Topic;
 
@@ -118,6 +118,12 @@ fn check_members(
         shown == expected,
         Convergence,
         "device {device} shows (name, is_closed, dropped_users) = {shown:?}; expected {expected:?}"
+    );
+    ensure!(
+        (details.unsynced_sealing == UnsyncedSealing::Hold) == view.is_held,
+        Convergence,
+        "device {device} shows unsynced_sealing = {:?}",
+        details.unsynced_sealing
     );
     let is_live = view.roster.contains(&record.author) && !record.is_cut_off();
     let is_connected = connected.iter().any(|other| std::ptr::eq(*other, record));

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use hoska_device::model::Operation;
+
 use super::ensure;
 use super::expectations::binding::check_bindings;
 use super::expectations::check_secrecy;
@@ -69,6 +71,17 @@ pub fn check_seal(
     let (time, view) = (simulation.get_time(), history.evaluate_view(&control_events));
     let (revoked_devices, reset_logs) = (record.revoked_devices.clone(), record.reset_logs.clone());
     Ok(Seal { time, view, revoked_devices, reset_logs })
+}
+
+/// Checks that the message of `operation` is sealed with evidence if its author had the setting `hold`.
+pub fn check_hold(simulation: &Simulation, operation: &Operation) -> Result<(), Violation> {
+    let seal = operation.event_id.and_then(|id| simulation.seals.get(&Id(id.0)));
+    ensure!(
+        !operation.sealed_unsynced || seal.is_none_or(|seal| !seal.view.is_held),
+        Removal,
+        "{operation:?} is sealed without evidence in a group that holds such drafts"
+    );
+    Ok(())
 }
 
 /// Checks that none of the `readers` of `event` is back after a removal that `device` has applied.

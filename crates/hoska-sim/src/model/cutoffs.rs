@@ -182,10 +182,6 @@ impl History {
     ) -> bool {
         let Objection { exclusion, carriers, .. } = objection;
         let grants = || view.iter_grants(user).filter(|(id, _)| !void_events.contains(id));
-        let is_ratified = self.iter_amendments(events).any(|(_, item)| {
-            matches!(item, Amendment::Ratify { user: target, exclusions, .. }
-                if *target == user && exclusions.contains(exclusion))
-        });
         let items = self.list_items(user, *exclusion, carriers, events);
         let has_succeeded = view.iter_grants(user).any(|(id, _)| {
             let control = self.get_control(id);
@@ -193,13 +189,13 @@ impl History {
                 && control.get_authority().is_some_and(|id| !void_events.contains(&id))
         });
         self.is_open(user, objection, (view, void_events))
-            && !is_ratified
+            && !self.is_ratified(user, *exclusion, events)
             && (grants().any(|(_, grant)| grant.role == Role::Admin)
                 || has_succeeded && items.is_empty())
             && items.iter().all(|item| item.is_final)
     }
 
-    fn is_open(
+    pub(super) fn is_open(
         &self,
         user: Id,
         objection: &Objection,

@@ -114,9 +114,7 @@ impl History {
     fn evaluate_properties(&self, events: &EventSet, view: &mut View) {
         let mut ids = Vec::from_iter(events.difference(&view.void_events).copied());
         ids.sort_by_key(|&id| self.get_rank(id));
-        let mut settings = Vec::new();
-        for id in ids {
-            let operation = &self.get_control(id).operation;
+        for operation in ids.into_iter().map(|id| &self.get_control(id).operation) {
             if let Operation::Create { name, .. } = operation {
                 view.name.clone_from(name);
             }
@@ -124,14 +122,38 @@ impl History {
                 match item {
                     Amendment::Rename { name } => view.name.clone_from(name),
                     Amendment::Close => view.is_closed = true,
-                    Amendment::SetUnsyncedSealing { is_held } => settings.push((id, *is_held)),
                     _ => {}
                 }
             }
         }
-        view.is_held = settings.iter().any(|&(id, is_held)| {
-            is_held && settings.iter().all(|&(other, _)| other == id || !self.precedes(id, other))
+        view.is_held = self.is_held(events, view);
+    }
+
+    /// A `hold` counts unless a decided exclusion voids it, or an `allow` without any objection follows it.
+    fn is_held(&self, events: &EventSet, view: &View) -> bool {
+        let list_settings = |value: bool| {
+            let items = self.iter_amendments(events);
+            let items = items.filter(|(_, item)| matches!(item, Amendment::SetUnsyncedSealing { is_held } if *is_held == value));
+            Vec::from_iter(items.map(|(id, _)| id))
+        };
+        let (holds, mut allows) = (list_settings(true), list_settings(false));
+        if holds.is_empty() {
+            return false;
+        }
+        allows.retain(|&id| {
+            let authority = self.get_control(id).get_authority();
+            !view.is_void(id)
+                && authority.is_some_and(|it| self.list_objections(id, it, events, view).is_empty())
         });
+        let void_events =
+            self.list_sustained_objections(events, view, Counted::Standing, |user, objection| {
+                self.is_open(user, objection, (view, &view.void_events))
+                    && !self.is_ratified(user, objection.exclusion, events)
+            });
+        holds.iter().any(|&hold| {
+            !void_events.contains_key(&hold)
+                && !allows.iter().any(|&allow| self.precedes(hold, allow))
+        })
     }
 
     pub(super) fn evaluate_grants(&self, events: &EventSet) -> BTreeMap<(Id, Id), Grant> {

@@ -64,7 +64,15 @@ impl History {
         }
     }
 
-    fn list_objections(
+    /// Returns whether a ratification among `events`, void or not, names this `exclusion` of `user`.
+    pub(super) fn is_ratified(&self, user: Id, exclusion: Id, events: &EventSet) -> bool {
+        self.iter_amendments(events).any(|(_, item)| {
+            matches!(item, Amendment::Ratify { user: target, exclusions, .. }
+                if *target == user && exclusions.contains(&exclusion))
+        })
+    }
+
+    pub(super) fn list_objections(
         &self,
         id: Id,
         authority: Id,

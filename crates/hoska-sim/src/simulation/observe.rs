@@ -191,6 +191,7 @@ impl Simulation {
                     .report(format!("device {device} has lost message {index}: {error}"))
             })?;
             refusal::check_operation(self, device, index, state, &operation)?;
+            removal::check_hold(self, &operation)?;
             expectations::binding::record_operation(self, &operation);
             if operation.state == OperationState::Saved {
                 self.world.trace.print(self.get_time(), || {
