@@ -124,13 +124,13 @@ pub(super) fn excludes(
     reader: Author,
 ) -> bool {
     let (history, body) = (&simulation.history, simulation.history.get_control(control.id));
-    let get_final_view = || history.evaluate_view(&history.list_control_events(control.topic));
     let is_removed = || {
-        // A void removal does not keep its target from writing.
-        let is_sender = get_author(simulation, message).user == reader.user;
+        // Only a creator can be a member despite a removal. Its own messages are no secret from it.
+        let creator = history.get_control(control.topic).author.user;
+        let is_own = [get_author(simulation, message).user, reader.user] == [creator; 2];
         // The user may have revoked the device that has left in its name.
         body.removes(reader.user)
-            && !(is_sender && get_final_view().is_void(control.id))
+            && !is_own
             && !(body.author.user == reader.user && history.was_ever_cut_off(body.author))
             && iter_grants(history, control.topic, reader.user)
                 .all(|grant| body.past.contains(&grant.id))
@@ -150,7 +150,7 @@ pub(super) fn excludes(
     // An admin may dismiss what a device cannot open, and former members must not stop a group.
     let binds_unopened = || {
         let events = history.list_control_events(control.topic);
-        let view = get_final_view();
+        let view = history.evaluate_view(&events);
         !history.is_dismissed(control, &events) && !body.past.iter().any(|&id| view.is_void(id))
     };
     control.topic == message.topic
