@@ -4,7 +4,8 @@ use hoska_device::model::{BlockerKind, Membership, SealingBlocker};
 use hoska_wire::Topic;
 
 use super::ensure;
-use crate::model::Id;
+use crate::model::{EventSet, History, Id};
+use crate::simulation::Record;
 use crate::{Promise, Simulation, Violation};
 
 /// Checks the `blocker` that `device` shows for `subject` in `topic`, after every fault has ended.
@@ -20,20 +21,15 @@ pub fn check_blocker(
     };
     let membership = simulation.engine(device).get_group_summary(Topic(topic.0))?.membership;
     let (record, history) = (&simulation.records[device], &simulation.history);
-    let events = &record.control_events[&topic];
     let is_true = match blocker.kind {
         // `convergence` checks these states.
         BlockerKind::Dropped => membership == Membership::Dropped,
         BlockerKind::Pending => membership == Membership::DevicePending,
         BlockerKind::RevertedExclusion => {
-            let removals = history.list_reverted_removals(events);
-            removals.iter().any(|(_, user)| blocker.user_ids.iter().any(|it| it.0 == user.0))
+            let users = record.list_reverted_users(history, topic);
+            blocker.user_ids.iter().any(|user| users.contains(&Id(user.0)))
         }
-        BlockerKind::UnopenedKey => {
-            let unapplied = &history.list_control_events(topic) - events;
-            let mut unapplied = unapplied.iter().filter_map(|&id| history.find_event(id));
-            unapplied.any(|event| history.is_hidden_exclusion(event, record.author))
-        }
+        BlockerKind::UnopenedKey => !list_hidden_exclusions(history, record, topic).is_empty(),
         BlockerKind::Unsynced
         | BlockerKind::IncompleteLookup
         | BlockerKind::UndecidedExclusion
@@ -45,4 +41,13 @@ pub fn check_blocker(
         "{subject} is still queued on device {device}, which shows {blocker:?}"
     );
     Ok(())
+}
+
+/// Lists the exclusions in `topic` that the device of `record` has not applied, and has no wrap for.
+pub fn list_hidden_exclusions(history: &History, record: &Record, topic: Id) -> EventSet {
+    let mut ids = &history.list_control_events(topic) - &record.control_events[&topic];
+    ids.retain(|&id| {
+        history.find_event(id).is_some_and(|it| history.is_hidden_exclusion(it, record.author))
+    });
+    ids
 }

@@ -1,6 +1,6 @@
 //! Every blocker has an exit, and an admin can restore what a member has missed.
 //!
-//! After the final checks, connected admins make the calls that their devices offer. A draft whose
+//! After the final checks, connected admins make the calls that the model gives them. A draft whose
 //! remedy has been applied must then be sealed, have failed, or show another blocker.
 
 use std::collections::BTreeSet;
@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use hoska_device::model::{BlockerKind, GroupDetails, Role};
 use hoska_wire::Topic;
 
+use super::blockers::list_hidden_exclusions;
 use super::membership_gaps::count_missed_messages;
 use super::reachability::list_sides;
 use super::{DELIVERY_TIMEOUT, ensure};
@@ -45,24 +46,30 @@ fn check_draft(
 ) -> Result<(), Violation> {
     let (id, _) = simulation.records[device].operations[&index];
     let Some(blocker) = simulation.engine(device).get_operation(id)?.blocker else { return Ok(()) };
-    let user = simulation.records[device].author.user;
-    let admins = list_admins(simulation, devices, simulation.groups[group]);
+    let topic = simulation.groups[group];
+    let admins = list_admins(simulation, devices, topic);
+    let (history, record) = (&simulation.history, &simulation.records[device]);
+    // The model decides who has a remedy. The product only says that another blocker comes first.
     let find_remedy = |(device, details): (usize, GroupDetails)| {
-        let own_kind = details.summary.sealing_blocker.map(|it| it.kind);
-        let is_offered = match blocker.kind {
-            BlockerKind::Dropped => {
-                own_kind.is_none() && details.dropped_users.iter().any(|it| it.user_id.0 == user.0)
-            }
+        details.summary.sealing_blocker.is_none_or(|it| it.kind == blocker.kind).then_some(())?;
+        let admin = &simulation.records[device];
+        let has_remedy = match blocker.kind {
+            BlockerKind::Dropped => history
+                .evaluate_view(&admin.control_events[&topic])
+                .dropped_users
+                .contains(&record.author.user),
             BlockerKind::RevertedExclusion => {
-                let admin = simulation.records[device].author.user;
-                own_kind == Some(blocker.kind) && blocker.user_ids.iter().all(|it| it.0 != admin.0)
+                !admin.list_reverted_users(history, topic).is_empty()
+                    && history.can_readmit(admin.author.user, &admin.control_events[&topic])
             }
-            BlockerKind::UnopenedKey if own_kind == Some(blocker.kind) => {
-                return Some(Step::DismissKeys { device, group });
+            BlockerKind::UnopenedKey => {
+                let [own, other] =
+                    [record, admin].map(|it| list_hidden_exclusions(history, it, topic));
+                return own.is_subset(&other).then_some(Step::DismissKeys { device, group });
             }
             _ => false,
         };
-        is_offered.then_some(Step::Readmit { device, group })
+        has_remedy.then_some(Step::Readmit { device, group })
     };
     let Some(remedy) = admins.into_iter().find_map(find_remedy) else {
         summary.count(

@@ -95,7 +95,7 @@ fn check_readmissions(
     let events = &record.control_events[&topic];
     for (removal, user) in history.list_reverted_removals(events) {
         let is_applied = !history.evaluate_view(events).is_void(removal)
-            || record.effective_removals.contains(&removal);
+            || record.effective_removals.get(&removal) == Some(&true);
         ensure!(
             !is_applied || !readers.contains(&user),
             NoImplicitReadmission,

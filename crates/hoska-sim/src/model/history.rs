@@ -142,6 +142,11 @@ impl History {
         self.devices[&author.device].unwrap_secret(&self.events[&key].envelope).is_some()
     }
 
+    /// Returns the topic of the inbox of the device of `author`.
+    pub fn get_inbox(&self, author: Author) -> Id {
+        self.devices[&author.device].inbox
+    }
+
     /// Iterates over the notices in the revocation inbox of `user`.
     pub fn iter_revocation_notices(&self, user: Id) -> impl Iterator<Item = &Event> {
         let topic = self.revocation_inboxes.get(&user).map(|key| key.inbox);

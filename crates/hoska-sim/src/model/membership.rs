@@ -145,14 +145,9 @@ impl History {
             !view.is_void(id)
                 && authority.is_some_and(|it| self.list_objections(id, it, events, view).is_empty())
         });
-        let void_events =
-            self.list_sustained_objections(events, view, Counted::Standing, |user, objection| {
-                self.is_open(user, objection, (view, &view.void_events))
-                    && !self.is_ratified(user, objection.exclusion, events)
-            });
+        let void_events = self.list_finally_void(events, view);
         holds.iter().any(|&hold| {
-            !void_events.contains_key(&hold)
-                && !allows.iter().any(|&allow| self.precedes(hold, allow))
+            !void_events.contains(&hold) && !allows.iter().any(|&allow| self.precedes(hold, allow))
         })
     }
 

@@ -64,6 +64,17 @@ impl History {
         }
     }
 
+    /// Lists the events that are void even without the exclusions that await a ratification.
+    pub fn list_finally_void(&self, events: &EventSet, view: &View) -> EventSet {
+        let is_undecided = |user, objection: &Objection| {
+            self.is_open(user, objection, (view, &view.void_events))
+                && !self.is_ratified(user, objection.exclusion, events)
+        };
+        self.list_sustained_objections(events, view, Counted::Standing, is_undecided)
+            .into_keys()
+            .collect()
+    }
+
     /// Returns whether a ratification among `events`, void or not, names this `exclusion` of `user`.
     pub(super) fn is_ratified(&self, user: Id, exclusion: Id, events: &EventSet) -> bool {
         self.iter_amendments(events).any(|(_, item)| {

@@ -7,27 +7,15 @@ impl History {
     /// without a further grant by somebody else. Each comes with its target.
     pub fn list_reverted_removals(&self, events: &EventSet) -> Vec<(Id, Id)> {
         let view = self.evaluate_view(events);
-        let is_creator = |user| {
-            let mut controls = events.iter().map(|&id| self.get_control(id));
-            controls.any(|control| control.past.len() == 1 && control.author.user == user)
-        };
         let mut removals = Vec::new();
         for &removal in events.iter().filter(|&&id| self.get_control(id).is_removal()) {
             let control = self.get_control(removal);
             let is_reverted = |&&user: &&Id| {
-                // A user cannot readmit itself. Nor can a creator through an admin that it has added,
-                // whose grant needs no ratification.
-                let is_own = |id: Id| {
-                    self.get_control(id).author.user == user
-                        && !control.past.contains(&id)
-                        && (is_creator(user) || self.get_control(id).grants(user))
-                };
                 let is_readmission = |grant: Id| {
-                    let get_authority = |&id: &Id| self.get_control(id).get_authority();
                     !control.past.contains(&grant)
-                        && !view.void_events.contains(&grant)
+                        && !view.is_void(grant)
                         && view.iter_removals(user, grant).all(|id| id != removal)
-                        && !std::iter::successors(Some(grant), get_authority).any(is_own)
+                        && self.is_independent(grant, user, removal)
                 };
                 control.author.user != user
                     && control.removes(user)
@@ -36,5 +24,31 @@ impl History {
             removals.extend(view.members.iter().filter(is_reverted).map(|&user| (removal, user)));
         }
         removals
+    }
+
+    /// Returns whether a grant by `admin` would end every reverted removal among `events`.
+    pub fn can_readmit(&self, admin: Id, events: &EventSet) -> bool {
+        let (view, removals) = (self.evaluate_view(events), self.list_reverted_removals(events));
+        view.iter_grants(admin).any(|(id, grant)| {
+            view.is_grant_live(admin, id)
+                && grant.has_admin_role()
+                && removals
+                    .iter()
+                    .all(|&(removal, user)| user != admin && self.is_independent(id, user, removal))
+        })
+    }
+
+    /// A user cannot readmit itself after `removal`. Nor can a creator through an admin that it has
+    /// added since, whose grant needs no ratification. Returns whether `grant` is neither.
+    fn is_independent(&self, grant: Id, user: Id, removal: Id) -> bool {
+        let is_creator = (self.find_event(removal))
+            .is_some_and(|event| self.get_control(event.topic).author.user == user);
+        let is_own = |id: Id| {
+            let control = self.get_control(id);
+            control.author.user == user
+                && !self.precedes(id, removal)
+                && (is_creator || control.grants(user))
+        };
+        !std::iter::successors(Some(grant), |&id| self.get_control(id).get_authority()).any(is_own)
     }
 }

@@ -110,7 +110,7 @@ impl Simulation {
             self.records[device].record_sent_report(Id(entry.event_id.0), &mut self.history);
             self.observe_entry(device, entry)?;
         }
-        self.records[device].record_effective_removals(&self.history);
+        self.records[device].record_effective_removals(&self.history, true);
         if status.pending_exclusions > 0 || previous.pending_exclusions > 0 {
             expectations::binding::record_pending_exclusions(self, device)?;
         }

@@ -47,8 +47,9 @@ pub struct Record {
     withdrawn_causes: BTreeSet<(Id, Id, Id)>,
     /// The `Removal` notices that it has received.
     removal_reports: BTreeSet<Id>,
-    /// The removals that have ended a creator's original grant in its view after some commit.
-    pub effective_removals: BTreeSet<Id>,
+    /// The removals that have ever ended a creator's original grant in its view, each with whether
+    /// that was so after a commit, and not only within one.
+    pub effective_removals: BTreeMap<Id, bool>,
     /// The exclusions that it has last listed as not yet binding.
     pub pending_exclusions: Vec<PendingExclusion>,
     /// The calls by which the device has added users.
@@ -91,7 +92,7 @@ impl Record {
             drop_causes: BTreeSet::new(),
             withdrawn_causes: BTreeSet::new(),
             removal_reports: BTreeSet::new(),
-            effective_removals: BTreeSet::new(),
+            effective_removals: BTreeMap::new(),
             pending_exclusions: Vec::new(),
             grant_calls: Vec::new(),
             queued_grants: Vec::new(),
@@ -145,7 +146,7 @@ impl Record {
         user: Id,
     ) -> Option<Duration> {
         let events = self.control_events.get(&topic)?;
-        if history.list_reverted_removals(events).iter().any(|(_, target)| *target == user) {
+        if self.list_reverted_users(history, topic).contains(&user) {
             return None;
         }
         let is_readmission = |id: &&Id| {
@@ -162,19 +163,28 @@ impl Record {
         )
     }
 
-    /// Call it after each commit.
-    pub fn record_effective_removals(&mut self, history: &History) {
+    /// Call it after each control event, and with `is_committed` after each commit.
+    pub fn record_effective_removals(&mut self, history: &History, is_committed: bool) {
         for (&topic, events) in &self.control_events {
             let creator = history.get_control(topic).author.user;
-            self.effective_removals
-                .extend(history.evaluate_view(events).iter_removals(creator, topic));
+            for removal in history.evaluate_view(events).iter_removals(creator, topic) {
+                *self.effective_removals.entry(removal).or_default() |= is_committed;
+            }
         }
     }
 
-    /// Returns whether a member of `topic` has been removed, and nobody else has added it again.
-    pub fn has_reverted_removal(&self, history: &History, topic: Id) -> bool {
-        let events = self.control_events.get(&topic);
-        events.is_some_and(|events| !history.list_reverted_removals(events).is_empty())
+    /// Lists the members of `topic` whom nobody else has added again after a removal that stands, may
+    /// yet stand, or has been in effect on this device.
+    pub fn list_reverted_users(&self, history: &History, topic: Id) -> BTreeSet<Id> {
+        let Some(events) = self.control_events.get(&topic) else { return BTreeSet::new() };
+        let is_applied = |(removal, _): &(Id, Id)| {
+            self.effective_removals.contains_key(removal)
+                || !history
+                    .list_finally_void(events, &history.evaluate_view(events))
+                    .contains(removal)
+        };
+        let removals = history.list_reverted_removals(events).into_iter();
+        removals.filter(is_applied).map(|(_, user)| user).collect()
     }
 
     /// Returns whether someone who could have removed the user has reported a removal that stands. A
@@ -259,7 +269,8 @@ impl Record {
         if let (Change::Applied, Some(event)) = (entry.change, event) {
             match &event.body {
                 Body::Control(_) => {
-                    _ = self.control_events.entry(event.topic).or_default().insert(event.id)
+                    self.control_events.entry(event.topic).or_default().insert(event.id);
+                    self.record_effective_removals(history, false);
                 }
                 Body::Message { key, .. } => {
                     *self.message_counts.entry(*key).or_default() += 1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::model::{Change, OperationState};
-use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::placement::{Placement, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{EventId, Topic};
 
 use super::backlog::Backlogs;
@@ -68,7 +68,8 @@ pub fn is_promised(simulation: &Simulation, device: usize, item: Item) -> bool {
         let Item::Draft(index) = item else { return false };
         let (history, topic) = (&simulation.history, simulation.sends[index].group);
         // A dropped user is no member, and promise 5 forbids sealing for a removed one.
-        return !record.is_dropped(history, topic) && !record.has_reverted_removal(history, topic);
+        return !record.is_dropped(history, topic)
+            && record.list_reverted_users(history, topic).is_empty();
     };
     simulation.history.find_event(id).is_some_and(|event| match &event.body {
         // Any one invitation lets a device find a group, so an author need not publish each. The
@@ -230,7 +231,7 @@ impl<'a> Recipient<'a> {
         let view = history.evaluate_view(record.control_events.get(&call.group)?);
         // Only a member can admit a device that is not live.
         let is_from_member = |path: &Path| matches!(path.nodes[0], Node::Device(source) if view.roster.contains(&simulation.records[source].author) && !simulation.records[source].is_cut_off());
-        if (view.is_held && !self.can_get_evidence())
+        if (view.is_held && !self.can_get_evidence(call.group))
             || !(view.roster.contains(&record.author) || self.paths.iter().any(is_from_member))
         {
             return None;
@@ -246,13 +247,30 @@ impl<'a> Recipient<'a> {
         Some(deadline)
     }
 
-    /// Returns whether the network is whole, and the device reaches all listed relays but one.
-    fn can_get_evidence(&self) -> bool {
-        let world = &self.simulation.world;
-        let direct_count = self.paths.iter().filter(|path| path.nodes.len() == 1).count();
-        world.network.partition.is_none()
-            && world.network.cut.is_none()
-            && direct_count + 1 >= world.operator.count_relays_in_service()
+    /// Returns whether the device reaches a read quorum of the replicas of `group`, and of its inbox,
+    /// whose members also reach each other.
+    fn can_get_evidence(&self, group: Id) -> bool {
+        let Simulation { world, history, .. } = self.simulation;
+        let has_quorum = |topic: Id| {
+            let placement =
+                Placement::new(&world.operator.directory, get_partition(&Topic(topic.0)));
+            let paths = self.paths.iter().filter(|path| {
+                path.nodes.len() == 1
+                    && placement.replicas().contains(&world.relays[path.replica].id)
+            });
+            let nodes = Vec::from_iter(paths.map(|path| path.nodes[0]));
+            // Among three replicas, two suffice while the third does not respond.
+            let quorum = match placement.replicas().len() {
+                6 => 4,
+                4 | 5 => 3,
+                count => count.min(2),
+            };
+            nodes.len() >= quorum
+                && nodes
+                    .iter()
+                    .all(|&from| nodes.iter().all(|&to| world.network.is_reachable(from, to)))
+        };
+        has_quorum(group) && has_quorum(history.get_inbox(self.get_record().author))
     }
 
     /// Returns whether the device or a relay that it reaches has `event`.
