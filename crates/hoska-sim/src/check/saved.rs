@@ -85,7 +85,7 @@ pub fn check_survival(simulation: &Simulation) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Lists `id` and then everything that it depends on.
+/// Lists `id`, everything that it depends on, and the invitations in the lists of those keys.
 fn list_required_events(simulation: &Simulation, id: Id) -> Vec<&Event> {
     let (mut pending, mut visited, mut events) = (vec![id], BTreeSet::new(), Vec::new());
     while let Some(id) = pending.pop() {
@@ -94,6 +94,12 @@ fn list_required_events(simulation: &Simulation, id: Id) -> Vec<&Event> {
             events.push(event);
         }
     }
+    events.extend(
+        simulation
+            .history
+            .iter_events()
+            .filter(|event| event.find_inviting_key().is_some_and(|key| visited.contains(&key))),
+    );
     events
 }
 

@@ -247,6 +247,14 @@ impl Event {
         &self.envelope.core
     }
 
+    /// Returns the key event in whose list this event is an invitation.
+    pub fn find_inviting_key(&self) -> Option<Id> {
+        let Body::Notice { notice: Notice::Invitation { key, .. }, .. } = self.body else {
+            return None;
+        };
+        self.envelope.is_listed_invitation().then_some(key)
+    }
+
     /// Returns the length of the encoding.
     pub fn get_length(&self) -> usize {
         self.envelope.length
