@@ -191,7 +191,9 @@ fn check_open_deadlines(simulation: &mut Simulation) {
     let mut open_deadlines = std::mem::take(&mut simulation.deadlines.open_deadlines);
     open_deadlines.retain(|&(device, item), &mut deadline| {
         let completion_time = find_completion_time(simulation, device, item);
-        let lateness = completion_time.unwrap_or(now).saturating_sub(deadline.time);
+        let publication_time = find_invitation_time(simulation, item).unwrap_or_default();
+        let due_time = deadline.time.max(publication_time + DELIVERY_TIMEOUT);
+        let lateness = completion_time.unwrap_or(now).saturating_sub(due_time);
         if !lateness.is_zero() && is_promised(simulation, device, item) {
             let previous = simulation.deadlines.late_deliveries.remove(&(device, item));
             let mut delivery = match previous {
@@ -231,6 +233,20 @@ fn check_open_deadlines(simulation: &mut Simulation) {
         completion_time.is_none()
     });
     simulation.deadlines.open_deadlines = open_deadlines;
+}
+
+/// Returns when a relay first had `item`, if that is an invitation. Until then, it is due only as a
+/// dependency of its group's events.
+fn find_invitation_time(simulation: &Simulation, item: Item) -> Option<Duration> {
+    let Item::Event(id) = item else { return None };
+    let Body::Notice { notice: Notice::Invitation { .. }, .. } =
+        simulation.history.find_event(id)?.body
+    else {
+        return None;
+    };
+    (0..simulation.world.relays.len())
+        .filter_map(|relay| simulation.deadlines.find_store_time(relay, id))
+        .min()
 }
 
 fn compute_deadlines(simulation: &mut Simulation) {
