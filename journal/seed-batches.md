@@ -86,3 +86,47 @@ At `212c7c0`, 18 of 10,000 seeds were late, and 7 broke a promise other than the
 | 64001344, 3070000360 | A gap of the checker. A grant passes a device a contact of its own user that revokes it, and it stops receiving. The checker now adds that contact's log once the device shows `is_revoked`. |
 | 3070009127 | A relay offers long events and withholds their fragments. [Fixed](bugs/withheld-fragments-delay-further-fetches.md). |
 | 3057001978 | At 30 kbit/s, an event of 16 KB is still one frame of 4 s. It is delivered and fetched at once, and receipts wait behind both copies. |
+
+## The sealing check, author proofs, quorums and listed invitations
+
+All offsets are from 100,000,000 to 106,000,499 in their kind. The machine was shared and ran about four seeds a second, so the batches are small, and several repeat the same seeds for comparison.
+The checkers [changed between the rows](simulator-exemptions.md).
+
+| Product | Kind, first offset | Seeds | Late | Other violations |
+|---|---|---|---|---|
+| `74fb5d5`, its own checkers | Ordinary; relay faults; overload; membership faults; 100,000,000 | 1,500 each | 1; 1; 3; 0 | 1 (`SavedStands`, not shrunk); 0; 0; 0 |
+| `74fb5d5`, new checkers | Ordinary; membership faults; zones; 100,000,000 | 1,000 each | 0; 0; 1 | 1; 4; 0, all an offline device that is pending |
+| The sealing check | Blockers, 100,000,000 | 800 | 4 | 0. Three lacked a secret; the one that we traced was a product bug. |
+| | Membership faults, 100,000,000 | Stopped before 800 | 2 | 2 `GapIsRestored`: a product bug, and our definition |
+| Author proofs | Membership faults, 100,000,000 | 1,000 | 2 | 0 |
+| | Blockers, 100,001,000 | 1,200 | 2 | 2 of the checkers |
+| Quorums and a first version of invitations | Zones; relay faults; membership faults; 100,000,000 | 200 each | 0 | 0 |
+| | Zones; relay faults; ordinary; blockers; 100,001,000 | 500 each | 2; 0; 1; 1 | 0; 0; 0; 1 of the checkers |
+| Quorums | Zones; overload; 100,000,000 | 1,000 each | 0; 2 | 0 |
+| | Blockers, 100,003,000 | 400 | 0 | 1, which led to the leak below |
+| | Blockers, 100,004,000 | 700 | 3 | 2 of the checkers |
+| `9e77d4f4`, with all four | Membership faults, 100,000,000 | 1,000 | 2, of which 1 was the checker's | 0 |
+| | Blockers; relay faults; 105,000,000 | 500 each | 0 | 0 |
+| | Ordinary, 100,000,000; zones, 105,000,000 | Stopped before 1,000 and 500 | 1; 1 | 0 |
+| `d733a369` | Blockers, 106,000,000 | 500 | 0 | 0 |
+
+Seed 4105000188 was 10.3 s late for a sender on 30 kbit/s, and was not traced. In 3100000405 an author published a superseded invitation after 31 s; an invitation's own deadline now starts when a relay has it.
+
+**A leak.** In 5100003076 a returned creator's device sealed while its removal was void for the moment, because a third admin had removed the remover and not yet ratified. That message had no other reader,
+but the same history with another sender leaked with four of four seeds. The blocker had covered only exclusions that the creator made. It is fixed, and the scenario is a regression.
+
+**Before and after, on the same 1,000 seeds.** The counts omit the failed seeds, at most four of each batch. The scenarios drift apart once the product behaves differently, so small differences mean nothing.
+
+| Count | Membership faults: `74fb5d5` | Sealing check and proofs | All four | Zones: `74fb5d5` | Quorums |
+|---|---|---|---|---|---|
+| Drafts queued on a connected device | 4,524 | 4,663 | 4,616 | 4,365 | 3,819 |
+| Of those, for 1 s or more | 978 | 1,044 | 728 | 1,331 | 577 |
+| For 3 s or more | 308 | 318 | 189 | 589 | 124 |
+| Late | 0 | 0 | 0 | 0 | 0 |
+| Blocked at the end | 48 | 60 | 59 | 17 | 17 |
+| Members with a gap | 6 | 4 | 4 | 3 | 2 |
+
+The first and fourth columns count gaps by an earlier, wider definition, so they do not show that gaps have become fewer. They were rare before and after.
+One stored scenario became late: `seed-2001004911`, with 2 of 16 seeds and by less than 0.1 s, from none.
+
+**Planted defects.** Without the blocker for a returned creator, `NoImplicitReadmission` failed with both seeds tried. Without the mark `sealed_unsynced`, so did `BindingRemovalBinds`.

@@ -38,7 +38,11 @@ Each change of the product shifts the draws, and one open violation showed with 
 | A member was granted again by an admin too junior to ratify, and nobody listed or restored its gap (3100000337). | Product; fixed |
 | A holder sent only the control key while it was blocked, recorded the request as answered, and withheld the secret for ten minutes (5100000150). | Product; fixed |
 | A gap after a removal that stood, and after an accomplice's grant | Our definition. A gap needs a grant that stands or was saved first. |
+| A member sealed for a returned creator whose removal a third admin's pending exclusion had voided (5100003076). | Product, a leak; fixed |
 | An admin could not readmit while its own leave was queued. | The refusal is explicit, so the checker selects another admin. |
+
+A second model reviewed the new exemptions, and found three too wide. A rejected removal exempted drafts, a held draft had no deadline with two relays down, and the product chose which admin had a remedy.
+All three now follow from the model. The last showed only that an admin whom the returned creator has added has no remedy, as intended.
 
 In most histories with a returned creator, no other admin is connected or left, so the only exit is a successor group: 98 drafts in 400 seeds that provoke it, against 11 blockers that a readmission ended.
 
