@@ -95,7 +95,7 @@ The checkers [changed between the rows](simulator-exemptions.md).
 | Product | Kind, first offset | Seeds | Late | Other violations |
 |---|---|---|---|---|
 | `74fb5d5`, its own checkers | Ordinary; relay faults; overload; membership faults; 100,000,000 | 1,500 each | 1; 1; 3; 0 | 1 (`SavedStands`, not shrunk); 0; 0; 0 |
-| `74fb5d5`, new checkers | Ordinary; membership faults; zones; 100,000,000 | 1,000 each | 0; 0; 1 | 1; 4; 0, all an offline device that is pending |
+| `a8c79103`, before these mechanisms; new checkers | Ordinary; membership faults; zones; 100,000,000 | 1,000 each | 0; 0; 1 | 1; 4; 0, all an offline device that is pending |
 | The sealing check | Blockers, 100,000,000 | 800 | 4 | 0. Three lacked a secret; the one that we traced was a product bug. |
 | | Membership faults, 100,000,000 | Stopped before 800 | 2 | 2 `GapIsRestored`: a product bug, and our definition |
 | Author proofs | Membership faults, 100,000,000 | 1,000 | 2 | 0 |
@@ -110,14 +110,14 @@ The checkers [changed between the rows](simulator-exemptions.md).
 | | Ordinary, 100,000,000; zones, 105,000,000 | Stopped before 1,000 and 500 | 1; 1 | 0 |
 | `d733a369` | Blockers, 106,000,000 | 500 | 0 | 0 |
 
-Seed 4105000188 was 10.3 s late for a sender on 30 kbit/s, and was not traced. In 3100000405 an author published a superseded invitation after 31 s; an invitation's own deadline now starts when a relay has it.
+Seed 4105000188 was 10.3 s late for a sender on 30 kbit/s, and was not traced. In 3100000405 an author published a superseded invitation after 31 s. An invitation's own deadline now starts when a relay has it, and that seed and 100000216 pass.
 
 **A leak.** In 5100003076 a returned creator's device sealed while its removal was void for the moment, because a third admin had removed the remover and not yet ratified. That message had no other reader,
 but the same history with another sender leaked with four of four seeds. The blocker had covered only exclusions that the creator made. It is fixed, and the scenario is a regression.
 
 **Before and after, on the same 1,000 seeds.** The counts omit the failed seeds, at most four of each batch. The scenarios drift apart once the product behaves differently, so small differences mean nothing.
 
-| Count | Membership faults: `74fb5d5` | Sealing check and proofs | All four | Zones: `74fb5d5` | Quorums |
+| Count | Membership faults: `a8c79103` | Sealing check and proofs | All four | Zones: `a8c79103` | Quorums |
 |---|---|---|---|---|---|
 | Drafts queued on a connected device | 4,524 | 4,663 | 4,616 | 4,365 | 3,819 |
 | Of those, for 1 s or more | 978 | 1,044 | 728 | 1,331 | 577 |
