@@ -56,6 +56,10 @@ Keys have other sizes now, which shifts the simulator's timing. Three stored sce
 `seed-309998`, `lookup-times-out-on-a-slow-link` and `upload-through-a-slow-edge`. In the two traces that were read, no invitation was on the late path. The last one fails with 2 of 40 seeds on release 0.2.0,
 with 6 of 40 on an intermediate build, with 0 of 60 just before this change, and with 1 of 60 after it. That seed is one of its four, so it is among the known failures again. Its cause was not traced.
 
+The fuzz target `relay_to_device` lost its valid session, because the recipient never got an invitation. The first guess, that the session was too short, was only half of it. A withheld invitation is now released by the
+group's work, which that test's endpoint never ran, unlike every real driver. It runs it now, and the session lasts 6 s instead of 4. On real processes with one of two relays killed or paused,
+an exported group reached its member after 3 and 5 s, against 2 s with release 0.2.0 (one run each, on a loaded machine).
+
 ## What remains
 
 - A message that is sealed before the lookups of its new recipients has no invitations in its past. Its own author reports it as `saved` only after the later key. A forwarding device uploads the notices separately, as before.

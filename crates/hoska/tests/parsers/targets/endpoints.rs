@@ -167,6 +167,10 @@ impl Endpoint for ClientEndpoint {
     fn exchange_bytes(&mut self, input: &[u8], now: Duration) -> Vec<u8> {
         let established = self.socket.connection;
         established.inspect(|&connection| self.client.handle_bytes(connection, input, now));
+        if self.store.engine.has_pending_work() {
+            // A mutated frame may make the work fail, which a driver retries.
+            _ = self.store.engine.run_pending_work();
+        }
         self.client.step(&mut self.store.engine, &mut self.socket, now);
         if let (None, Some(connection)) = (established, self.socket.connection) {
             self.client.handle_connected(connection, now);

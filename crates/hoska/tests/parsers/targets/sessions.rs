@@ -12,7 +12,8 @@ use hoska_wire::codec;
 
 use super::endpoints::{ClientEndpoint, Endpoint, LanEndpoint, RelayEndpoint, Store};
 
-const ROUND_COUNT: u32 = 40;
+/// One of the two relays is unreachable, so the sender invites only after its lookup has timed out.
+const ROUND_COUNT: u32 = 60;
 const ROUND_DURATION: Duration = Duration::from_millis(100);
 
 /// What a relay receives from a device that publishes.
