@@ -4,15 +4,15 @@ A model that wrote none of these changes read the diffs since 74fb5d5 for remove
 checkers. The verdicts are model-labelled. It read the relay and simulator diffs whole, and elsewhere the hunks that a text filter selected by removed assertions, numbers and seeds.
 It did not review the rewritten `hoska-relay/tests/core/invitations.rs` line by line, the simulator's model, or the benchmark's checker. The sealing check's own changes had another reviewer.
 
-## Not as strict as before
+## Not as strict as before, and corrected since
 
-| Change | Finding | Request |
+| Change | Finding | Outcome |
 |---|---|---|
 | `overload::hot_group_that_fills_an_edge_...`: 6,000 sends instead of 3,000 | A raised limit. The reason given is that some sends now stay queued. | Done: its author reports that it passes with 3,000 sealed messages. |
 | `completeness::full_fallback_replicas_copy_nothing_...` | It checks one message instead of an empty store, also on a relay outside the replica set. | Done: it asserts exactly the two control events that those relays now get. |
-| Simulator: a reverted removal exempts a draft, and makes its blocker true | It counts void removals that the device never had in effect. A revoked phone that could stop a group would pass. | Count only applied removals. An engine test now has that history. |
-| Simulator: a held draft has no deadline with two relays down or any link cut | Quorums promise evidence in some of those states. | Derive it from the read quorum. |
-| Simulator: exits are sought among the remedies that devices offer | A device that offers none is counted, and is no violation. | Take the available admins from the model. |
+| Simulator: a reverted removal exempts a draft, and makes its blocker true | It counts void removals that the device never had in effect. A revoked phone that could stop a group would pass. | Done: only a removal that stands, may yet stand or has been in effect counts. An engine test has that history too. |
+| Simulator: a held draft has no deadline with two relays down or any link cut | Quorums promise evidence in some of those states. | Done: it has one whenever its read quorums are reachable. |
+| Simulator: exits are sought among the remedies that devices offer | A device that offers none is counted, and is no violation. | Done: the model decides who has a remedy. |
 | Two engine tests of exported additions withhold the inviting key, or no longer export | They hide that an export now makes the admin's own connection invite a revoked device. | Its author fixed the product: an export invites nobody, and both tests have their old steps. |
 
 ## Accepted
