@@ -37,6 +37,7 @@ pub enum Entry {
     /// The send call or its operation failed.
     Failed {
         send: SendIndex,
+        time: Micros,
         error: String,
     },
     /// The device made a change, which enters `group` with `event`.

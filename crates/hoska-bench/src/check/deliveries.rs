@@ -150,7 +150,12 @@ impl DeviceCheck<'_> {
             }
             return None;
         }
+        let error_time = self.outcomes.find_removal_error_time(schedule, index);
         match apply_time {
+            None if error_time.is_some_and(|time| time <= deadline.time) => {
+                self.add_missing_delivery(MissingCause::SenderRemoved, index);
+                return None;
+            }
             None => self.attribute_missing_delivery(index, deadline, changes),
             Some(time) if deadline.reachable_time >= 0 && time > deadline.time => {
                 let [time, due_time] = [time, deadline.time].map(to_seconds);

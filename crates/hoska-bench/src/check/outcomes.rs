@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hoska_device::model::Change;
+use hoska_device::model::{Change, Membership};
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub struct Outcomes {
     /// When the sends of devices with outages were first reported as saved. Those of all devices
     /// would be too many to exchange.
     save_times: BTreeMap<SendIndex, Micros>,
+    /// When each send first failed with the error that its sender was removed.
+    removal_error_times: BTreeMap<SendIndex, Micros>,
     /// The pairs in which the sender sealed the message before applying a change with an earlier
     /// scheduled time, or after applying one with a later time.
     reordered: BTreeSet<(SendIndex, ChangeIndex)>,
@@ -62,7 +64,12 @@ impl Outcomes {
                 Entry::Refused { send, .. } => {
                     outcomes.update_cause(send, MissingCause::SendRefused)
                 }
-                Entry::Failed { send, .. } => outcomes.update_cause(send, MissingCause::SendFailed),
+                Entry::Failed { send, time, ref error } => {
+                    outcomes.update_cause(send, MissingCause::SendFailed);
+                    if error.ends_with(Membership::Removed.describe()) {
+                        outcomes.removal_error_times.entry(send).or_insert(time - clock.origin);
+                    }
+                }
                 Entry::Feed(ref entry)
                     if entry.message.is_some_and(|it| sends.binary_search(&it.send).is_ok()) =>
                 {
@@ -130,6 +137,7 @@ impl Outcomes {
         self.revocations.extend(other.revocations);
         self.unsaved.extend(other.unsaved);
         self.save_times.extend(other.save_times);
+        self.removal_error_times.extend(other.removal_error_times);
         self.reordered.extend(other.reordered);
         self
     }
@@ -137,6 +145,17 @@ impl Outcomes {
     /// Returns `None` if `send` was saved.
     pub fn get_unsaved_cause(&self, send: SendIndex) -> Option<MissingCause> {
         self.unsaved.get(&send).copied()
+    }
+
+    /// Returns when `send` failed because of its sender's removal. Returns `None` if it was saved,
+    /// if it had another error, or if no event removed the sender.
+    pub fn find_removal_error_time(&self, schedule: &Schedule, send: SendIndex) -> Option<Micros> {
+        let scheduled = schedule.get_send(send);
+        let user = schedule.get_device(scheduled.device).user;
+        let removal = schedule.find_membership(user, scheduled.group)?.removal?;
+        let time = *self.removal_error_times.get(&send)?;
+        (self.unsaved.contains_key(&send) && self.has_happened(removal, scheduled.group))
+            .then_some(time)
     }
 
     /// Returns the time from which `send` is known to be reachable without its sender.
@@ -203,7 +222,7 @@ impl DeviceCheck<'_> {
                         self.measurements.get_window(window).refused_count += 1;
                     }
                 }
-                Entry::Failed { send, ref error } => {
+                Entry::Failed { send, ref error, .. } => {
                     answered.insert(send);
                     self.measurements
                         .failures

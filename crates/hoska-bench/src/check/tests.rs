@@ -1,6 +1,6 @@
 //! The checker accepts the record of an ideal device, and finds each fault put into it.
 
-use hoska_device::model::{Change, EventKind, Status};
+use hoska_device::model::{Change, EventKind, Membership, Status};
 
 use super::*;
 use crate::clock::{Micros, SECOND};
@@ -473,6 +473,41 @@ fn message_from_just_before_a_removal_may_be_missing() {
     run.remove_delivery(run.find_changed_device(true), send);
     run.assert_violations(&[]);
     assert_eq!(run.count_missing_deliveries(), [(MissingCause::AccessEnded, 1)]);
+}
+
+#[test]
+fn failed_send_counts_as_missing_unless_its_senders_removal_fails_it_in_time() {
+    let removal_error = Membership::Removed.describe();
+    for (is_sender_removed, error, delay, expected) in [
+        (true, removal_error, 9 * SECOND, MissingCause::SenderRemoved),
+        (true, removal_error, 11 * SECOND, MissingCause::SendFailed),
+        (true, "the disk is full", 9 * SECOND, MissingCause::SendFailed),
+        (false, removal_error, 9 * SECOND, MissingCause::SendFailed),
+    ] {
+        let mut run = Run::build("");
+        let sender =
+            if is_sender_removed { run.find_changed_device(true) } else { run.find_delivery().0 };
+        let sends = &run.schedule.sends;
+        let index = sends.iter().rposition(|it| it.device == sender && it.time < CHANGE_TIME);
+        let send = index.unwrap() as SendIndex;
+        let time = run.schedule.get_send(send).time + delay;
+        for device in 0..run.records.len() as DeviceIndex {
+            run.edit_entries(device, |entries| {
+                entries.retain(|entry| match entry {
+                    Entry::Saved { send: saved, .. } => *saved != send,
+                    Entry::Feed(entry) => entry.message.is_none_or(|it| it.send != send),
+                    _ => true,
+                });
+            });
+        }
+        run.edit_entries(sender, |it| it.push(Entry::Failed { send, time, error: error.into() }));
+        run.assert_violations(&[]);
+        let measurements = run.check();
+        let causes = measurements.missing.keys().filter(|&&it| it != MissingCause::AccessEnded);
+        assert_eq!(Vec::from_iter(causes), [&expected], "{error} after {delay} µs");
+        let missing_count = measurements.sum_latencies().get_infinite_count();
+        assert_eq!(missing_count == 0, expected == MissingCause::SenderRemoved);
+    }
 }
 
 #[test]

@@ -139,7 +139,8 @@ impl Application {
                         unsaved.remove(&send);
                     }
                     (OperationState::Failed, error) => {
-                        self.append(&Entry::Failed { send, error: error.unwrap_or_default() })?;
+                        let error = error.unwrap_or_default();
+                        self.append(&Entry::Failed { send, time, error })?;
                         unsaved.remove(&send);
                     }
                     (_, Some(_)) if !was_refused => {

@@ -80,7 +80,11 @@ impl Application {
             }
             Err(error) => {
                 for send in indexes {
-                    self.append(&Entry::Failed { send, error: format!("{error:#}") })?;
+                    self.append(&Entry::Failed {
+                        send,
+                        time: get_time(),
+                        error: format!("{error:#}"),
+                    })?;
                 }
             }
         }

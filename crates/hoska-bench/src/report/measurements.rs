@@ -36,6 +36,8 @@ pub enum MissingCause {
     SealedForOtherMembers,
     /// The device was removed or revoked before the message was due.
     AccessEnded,
+    /// The sender's removal failed the send before the message was due.
+    SenderRemoved,
     SendNotCalled,
     SendFailed,
     SendRefused,
