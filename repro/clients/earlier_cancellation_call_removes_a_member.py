@@ -17,7 +17,8 @@ from support import (
 
 
 def has_upgrade_step() -> bool:
-    section = Path("CHANGELOG.md").read_text().partition("### Upgrading")[2].partition("\n#")[0]
+    release = Path("CHANGELOG.md").read_text().partition("## 0.2.0\n")[2]
+    section = release.partition("### Upgrading")[2].partition("\n#")[0]
     return "queued-changes/" in section or "cancel-addition" in section
 
 
