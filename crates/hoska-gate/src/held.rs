@@ -123,6 +123,14 @@ impl Batch<'_> {
         self.execute(update, [event.id.0]).map(drop)
     }
 
+    /// Requests the expired event `id` now, although its condition is not satisfied.
+    pub fn refetch_expired(&mut self, id: EventId) -> Result<(), Error> {
+        let query = "SELECT * FROM gate_waiters WHERE id = ? AND is_expired";
+        let Some(waiter) = self.query_optional(query, [id.0], Waiter::read)? else { return Ok(()) };
+        self.execute("DELETE FROM gate_held WHERE id = ?", [id.0])?;
+        self.request_again(&waiter.event, waiter.position)
+    }
+
     /// Makes an event, whose head is at `position`, an expired one that waits for itself.
     fn request_again(&mut self, event: &Event, position: i64) -> Result<(), Error> {
         let itself = Condition { id: event.id, condition_kind: Condition::SETTLED };

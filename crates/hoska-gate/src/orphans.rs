@@ -131,6 +131,25 @@ impl Batch<'_> {
         Ok(())
     }
 
+    /// Stops requesting the event `id`, unless a held or expired event waits for it.
+    pub fn cancel_request(&mut self, id: EventId) -> Result<(), Error> {
+        let update = formatcp!(
+            "UPDATE gate_conditions SET state = {ABANDONED} WHERE id = ? AND facet = 0
+             AND state = {ROOT} AND NOT EXISTS (SELECT 1 FROM gate_held WHERE condition = number)"
+        );
+        self.execute(update, [id.0]).map(drop)
+    }
+
+    /// Returns the connected time.
+    pub fn get_connected_ms(&self) -> u64 {
+        self.counters.connected_ms
+    }
+
+    /// Returns the connected time at which a root that is registered now is abandoned.
+    pub fn compute_orphan_deadline_ms(&self) -> u64 {
+        self.compute_due_ms(self.gate.limits.orphan_lifetime)
+    }
+
     /// Lists up to `max_count` roots that held events wait for, each with the number of those.
     pub fn list_roots(&self, max_count: usize) -> Result<Vec<(Root, u64)>, Error> {
         self.query_all(

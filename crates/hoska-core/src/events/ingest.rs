@@ -7,6 +7,7 @@ use hoska_group::unwrap_secret;
 use hoska_wire::{Class, Envelope, Seal, Topic};
 
 use crate::events::damage::parse_intact;
+use crate::groups::discarded_events;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -57,7 +58,13 @@ impl Transaction<'_> {
             self.process_wraps(&envelope, candidate.is_none())?;
         }
         match candidate {
-            Some(candidate) => self.process(candidate, envelope).map(|()| true),
+            Some(candidate) => {
+                if !candidate.is_new() && envelope.header().class == Class::Control {
+                    let (topic, id) = (envelope.topic(), envelope.id());
+                    discarded_events::record_arrival(&mut self.gate, topic, id)?;
+                }
+                self.process(candidate, envelope).map(|()| true)
+            }
             None => self.restore_chunk(&envelope).map(|()| false),
         }
     }

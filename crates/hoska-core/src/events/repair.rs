@@ -8,6 +8,7 @@ use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLo
 use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
+use crate::groups::discarded_events;
 use crate::groups::key_requests::BROADCAST_ATTEMPT_COUNT;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
@@ -82,6 +83,7 @@ impl Transaction<'_> {
                     .push(root.condition.id);
             }
         }
+        discarded_events::delete_overdue_events(&self.gate)?;
         let mut requests = Vec::new();
         for ((topic, kind, request_count), ids) in batches {
             let member_attempt = match kind {
@@ -352,7 +354,7 @@ impl Transaction<'_> {
 }
 
 /// Returns the epoch of an event that starts with `head`, if it is a control event of `topic`.
-fn find_control_epoch(topic: Topic, id: EventId, head: &[u8]) -> Option<Epoch> {
+pub(crate) fn find_control_epoch(topic: Topic, id: EventId, head: &[u8]) -> Option<Epoch> {
     let preamble = Preamble::parse(id, head).ok()?;
     ((preamble.topic, preamble.class) == (topic, Class::Control)).then_some(preamble.epoch)
 }

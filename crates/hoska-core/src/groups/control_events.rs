@@ -6,7 +6,7 @@ use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
-use super::unopened_events;
+use super::{discarded_events, unopened_events};
 use crate::events::records::Annotation;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
@@ -143,6 +143,10 @@ impl Transaction<'_> {
             };
             let key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
             unopened_events::record_held_events(&self.gate, &group, key_ids)?;
+            if self.gate.get_counts().expired > 0 {
+                self.buckets.flush(&self.gate)?;
+                discarded_events::request_events(&mut self.gate, topic)?;
+            }
             self.memory.groups.put(topic, Arc::new(group));
             self.changed_groups.insert(topic);
             return Ok(Ok(()));

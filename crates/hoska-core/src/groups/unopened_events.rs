@@ -14,8 +14,6 @@ use crate::rows::query_decoded;
 /// Any former member can sign proofs. So a group keeps this many of the newest rows for each
 /// combination of having a guarantor and being an exclusion.
 const MAX_EVENT_COUNT: usize = 4096;
-/// Bounds the headers that [`record_held_events`] reads for one key.
-const MAX_WAITER_COUNT: usize = 16 << 10;
 
 /// An event or announcement that keeps this device from sealing.
 pub struct BlockingEvent {
@@ -53,7 +51,8 @@ pub fn record_event(gate: &Batch, group: &Group, envelope: &Envelope) -> Result<
 /// have arrived before the create event, whose control key opens them.
 pub fn record_held_events(gate: &Batch, group: &Group, key_ids: Vec<EventId>) -> Result<(), Error> {
     for key_id in key_ids {
-        let waiters = gate.list_waiters(key_id, MAX_WAITER_COUNT)?.into_iter();
+        // Forged events could fill any lower limit than the quota of held events.
+        let waiters = gate.list_waiters(key_id, i64::MAX as usize)?.into_iter();
         let is_control = |(id, head): &(EventId, Vec<u8>)| {
             Preamble::parse(*id, head).is_ok_and(|preamble| preamble.class == Class::Control)
         };

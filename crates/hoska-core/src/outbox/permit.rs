@@ -8,6 +8,7 @@ use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_group::{Group, SyncProgress, UserId};
 use hoska_wire::Topic;
 
+use crate::groups::discarded_events;
 use crate::membership::admission::Admission;
 use crate::membership::lookup_states::LookupState;
 use crate::membership::reverted_removals::list_reverted_removals;
@@ -151,7 +152,10 @@ impl Transaction<'_> {
                 self.has_current_round(topic)? && !self.has_queued_removals(topic)?
             }
         };
-        Ok(if is_current && self.memory.has_confirmed_sync(topic) {
+        let is_confirmed = is_current
+            && self.memory.has_confirmed_sync(topic)
+            && !discarded_events::has_events(&self.gate, topic)?;
+        Ok(if is_confirmed {
             Evidence::Confirmed
         } else if is_current || (timing == Timing::Immediate && !self.awaits_freshness(topic)?) {
             Evidence::Unavailable

@@ -7,6 +7,7 @@ mod concurrent_joiners;
 mod conflicts;
 mod decisions;
 mod expired_messages;
+mod floods;
 mod incomplete_cutoffs;
 mod invitations;
 mod late_uploads;

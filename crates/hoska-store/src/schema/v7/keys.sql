@@ -12,4 +12,13 @@ CREATE TABLE unopened_events (
 ) STRICT;
 CREATE INDEX unopened_events_by_topic ON unopened_events (topic, is_blocking);
 
+-- The control events that expired before their author proofs could be read, until they arrive again.
+CREATE TABLE discarded_events (
+    topic       BLOB NOT NULL,
+    id          BLOB NOT NULL,
+    deadline_ms INTEGER NOT NULL,  -- connected time
+    PRIMARY KEY (topic, id)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX discarded_events_by_deadline ON discarded_events (deadline_ms);
+
 DROP TABLE merged_groups;

@@ -1,0 +1,144 @@
+//! A joiner that receives forged events before it has applied the create event.
+//! See `journal/bugs/flood-hides-a-removal-from-a-joiner.md`.
+
+use std::time::Duration;
+
+use hoska_device::Limits;
+use hoska_device::sync::store::{Request, SyncStore};
+use hoska_wire::{Envelope, EventId, Header, Seal};
+
+use super::announcements::{create_group_with_two_admins, upload_export};
+use super::*;
+use crate::support::{build_environment, withhold};
+
+const MAX_HELD_COUNT: u32 = 32;
+const POLL_COUNT: usize = 50;
+
+/// A group in which alice has removed mallory under a key that the joiner cannot open.
+struct Fixture {
+    relay: Relay,
+    group: GroupId,
+    joiner: Peer,
+    mallory: Peer,
+    remover: UserId,
+    removal: Envelope,
+}
+
+impl Fixture {
+    fn new(max_held_count: u32) -> Self {
+        let mut relay = Relay::default();
+        let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(&mut relay);
+        add_member(&mut relay, group, &mut alice, &mut Peer::create_user("carol"), Role::Member);
+        let event_count = relay.envelopes.len();
+        alice.remove(group, &mut mallory);
+        relay.connect(&mut [&mut alice]);
+        let is_removal = |it: &&Envelope| it.topic() == group && it.header().key_id().is_some();
+        let removal = relay.envelopes[event_count..].iter().find(is_removal).unwrap().clone();
+
+        let mut environment = build_environment("reopened");
+        environment.limits.max_held_per_topic = max_held_count.into();
+        let mut joiner =
+            Peer::open_with_environment(Peer::create_user("joiner").close(), environment);
+        bob.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+        upload_export(&mut relay, &mut bob);
+        Self { relay, group, joiner, mallory, remover: alice.get_user_id(), removal }
+    }
+
+    /// Returns `event_count` events under the key of the removal. Their author needs no secret.
+    fn forge_events(&self, event_count: u32) -> Vec<Envelope> {
+        let seal = Seal::Member { key_id: self.removal.header().key_id().unwrap() };
+        let header = Header { seal, ..self.removal.header().clone() };
+        let forge_event = |index: u32| Envelope::assemble(&header, &index.to_be_bytes().repeat(50));
+        (0..event_count).map(forge_event).collect::<Result<_, _>>().unwrap()
+    }
+
+    /// Delivers the history, then `flood`, then the removal, and the create event last.
+    fn deliver_history(&mut self, flood: &[Envelope]) {
+        let (mut envelopes, create) = withhold(self.relay.envelopes.clone(), EventId(self.group.0));
+        let topics = [self.group, self.joiner.get_inbox()];
+        envelopes.retain(|it| topics.contains(&it.topic()) && it.id() != self.removal.id());
+        for page in [envelopes, flood.to_vec(), vec![self.removal.clone()], vec![create]] {
+            self.joiner.deliver(page);
+        }
+        assert_eq!(get_membership(&mut self.joiner, self.group), Membership::Member);
+    }
+
+    /// Answers the joiner's fetches from `envelopes`, and returns the number of delivered events.
+    fn answer_fetches(&mut self, envelopes: &[Envelope]) -> usize {
+        let mut event_count = 0;
+        for _ in 0..POLL_COUNT {
+            for request in self.joiner.poll_requests(Duration::from_millis(100)).unwrap() {
+                let Request::Fetch { ids, .. } = request else { continue };
+                let page =
+                    Vec::from_iter(envelopes.iter().filter(|it| ids.contains(&it.id())).cloned());
+                event_count += page.len();
+                self.joiner.deliver(page);
+            }
+        }
+        event_count
+    }
+
+    /// Sends `text` through an empty relay. [`Relay::connect`] would deliver expired events again
+    /// unrequested, which a sync does not, because digests count them.
+    fn send_text(&mut self, text: &str) -> Operation {
+        let relay = &mut Relay::default();
+        relay.connect(&mut [&mut self.joiner]);
+        let operation_id = self.joiner.queue_draft(self.group, build_message(text));
+        relay.connect(&mut [&mut self.joiner]);
+        self.mallory.deliver([self.relay.envelopes.clone(), relay.envelopes.clone()].concat());
+        self.joiner.get_operation(operation_id).unwrap()
+    }
+}
+
+fn check_removal_binds_joiner(max_held_count: u32, forged_count: u32) {
+    let mut fixture = Fixture::new(max_held_count);
+    let flood = fixture.forge_events(forged_count);
+    fixture.deliver_history(&flood);
+    fixture.answer_fetches(&[fixture.relay.envelopes.clone(), flood].concat());
+    let operation = fixture.send_text("secret");
+    assert!(!has_text(&mut fixture.mallory, fixture.group, "secret"), "the target reads it");
+    assert_eq!(operation.state, OperationState::Queued);
+    assert_eq!(fixture.joiner.get_group(fixture.group).unwrap().blocked_by, [fixture.remover]);
+}
+
+#[test]
+fn unopened_removal_binds_a_joiner_without_a_flood() {
+    check_removal_binds_joiner(MAX_HELD_COUNT, 0);
+}
+
+#[test]
+fn unopened_removal_binds_a_joiner_after_a_flood_that_fills_its_quota() {
+    check_removal_binds_joiner(MAX_HELD_COUNT, 2 * MAX_HELD_COUNT);
+}
+
+#[test]
+fn unopened_removal_binds_a_joiner_after_a_flood_under_its_key_within_the_quota() {
+    check_removal_binds_joiner(1 << 15, 1 << 14);
+}
+
+#[test]
+fn joiner_fetches_a_flood_once_and_then_seals_with_evidence() {
+    let mut fixture = Fixture::new(MAX_HELD_COUNT);
+    // A forged event replaces the removal, so nothing justifies a block.
+    let mut flood = fixture.forge_events(2 * MAX_HELD_COUNT);
+    let removal = std::mem::replace(&mut fixture.removal, flood[0].clone());
+    fixture.relay.envelopes.retain(|it| it.id() != removal.id());
+    fixture.deliver_history(&flood);
+    assert!(fixture.answer_fetches(&flood) >= MAX_HELD_COUNT as usize);
+    assert_eq!(fixture.answer_fetches(&flood), 0);
+
+    flood = fixture.forge_events(4 * MAX_HELD_COUNT);
+    fixture.joiner.deliver(flood);
+    let operation = fixture.send_text("help");
+    assert_eq!((operation.state, operation.sealed_unsynced), (OperationState::Sealed, false));
+}
+
+#[test]
+fn joiner_seals_without_evidence_until_the_timeout_of_events_that_nobody_supplies_again() {
+    let mut fixture = Fixture::new(MAX_HELD_COUNT);
+    fixture.deliver_history(&fixture.forge_events(2 * MAX_HELD_COUNT));
+    assert!(fixture.send_text("first").sealed_unsynced);
+    fixture.joiner.poll_requests(Limits::default().orphan_lifetime).unwrap();
+    let operation = fixture.send_text("second");
+    assert_eq!((operation.state, operation.sealed_unsynced), (OperationState::Sealed, false));
+}
