@@ -250,20 +250,27 @@ fn revocation_in_the_proof_of_an_unopened_key_binds_without_any_notice() {
     lost_phones::check_is_excluded(relay, group, &mut joiner, &mut phone);
 }
 
+/// Returns the state of `group` after its create event, and its first key, which has a wrap for `member`.
+pub(super) fn open_first_events<'a>(
+    relay: &'a Relay,
+    group: GroupId,
+    member: &mut Peer,
+) -> (Group, &'a Envelope, ControlEvent) {
+    let mut events = relay.envelopes.iter().filter(|it| it.topic() == group);
+    let create = events.clone().find(|it| it.id().0 == group.0).unwrap();
+    let first_key = events.find(|it| it.header().epoch == 1 && it.key_seal().is_some()).unwrap();
+    let control_key =
+        unwrap_secret(first_key, &member.read_secrets()).unwrap().derive_control_key();
+    let key_event = ControlEvent::open(first_key, &control_key).unwrap();
+    let create_event = ControlEvent::open(create, &key_event.held_keys()[0].1).unwrap();
+    (Group::from_create(&create_event).unwrap(), first_key, key_event)
+}
+
 /// Returns a key without an author proof that nobody can open, and the announcement of an exclusion
 /// under it by `alice`, which is in the group's first key.
 fn build_announced_key(relay: &Relay, group: GroupId, alice: &mut Peer) -> [Envelope; 2] {
     let (secrets, rng) = (alice.read_secrets(), &mut StdRng::seed_from_u64(0));
-    let find_event = |epoch| {
-        let mut events = relay.envelopes.iter().filter(|it| it.topic() == group);
-        events.find(|it| it.header().epoch == epoch && it.header().key_id().is_none()).unwrap()
-    };
-    let (create, first_key) =
-        (relay.envelopes.iter().find(|it| it.id().0 == group.0).unwrap(), find_event(1));
-    let control_key = unwrap_secret(first_key, &secrets).unwrap().derive_control_key();
-    let create_key = ControlEvent::open(first_key, &control_key).unwrap().held_keys()[0].1.clone();
-    let state = Group::from_create(&ControlEvent::open(create, &create_key).unwrap()).unwrap();
-
+    let (state, first_key, _) = open_first_events(relay, group, alice);
     let seal = KeySeal { invitations_hash: None, ..first_key.key_seal().unwrap().clone() };
     let header = Header { seal: Seal::Key(Box::new(seal)), ..first_key.header().clone() };
     let key = Envelope::assemble(&header, &[0; 200]).unwrap();

@@ -1,13 +1,17 @@
-//! A joiner that receives forged events before it has applied the create event.
+//! A joiner that receives a flood of control events beside a removal that it cannot open.
 //! See `journal/bugs/flood-hides-a-removal-from-a-joiner.md`.
 
 use std::time::Duration;
 
 use hoska_device::Limits;
 use hoska_device::sync::store::{Request, SyncStore};
+use hoska_group::{Contact, ControlEvent, KeyOptions, LocalDevice};
 use hoska_wire::{Envelope, EventId, Header, Seal};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use super::announcements::{create_group_with_two_admins, upload_export};
+use super::author_proofs::open_first_events;
 use super::*;
 use crate::support::{build_environment, withhold};
 
@@ -50,6 +54,21 @@ impl Fixture {
         let header = Header { seal, ..self.removal.header().clone() };
         let forge_event = |index: u32| Envelope::assemble(&header, &index.to_be_bytes().repeat(50));
         (0..event_count).map(forge_event).collect::<Result<_, _>>().unwrap()
+    }
+
+    /// Returns `event_count` leaves that mallory has signed under a key which it withholds.
+    fn sign_leaves(&mut self, event_count: usize) -> Vec<Envelope> {
+        let (mut state, _, first_key) =
+            open_first_events(&self.relay, self.group, &mut self.mallory);
+        state.apply(&first_key).unwrap();
+        let (secrets, rng) = (self.mallory.read_secrets(), &mut StdRng::seed_from_u64(0));
+        let Contact { log, .. } = self.mallory.get_contact().parse().unwrap();
+        let local = LocalDevice { secrets: &secrets, log: &log, defers_invitations: false };
+        let key = state.rotate_key(local, KeyOptions::default(), rng).unwrap();
+        let control_key = key.secrets[0].1.derive_control_key();
+        state.apply(&ControlEvent::open(&key.events[0], &control_key).unwrap()).unwrap();
+        let sign_leave = |_| state.leave(local, Vec::new(), None, rng).unwrap().events;
+        (0..event_count).flat_map(sign_leave).collect()
     }
 
     /// Delivers the history, then `flood`, then the removal, and the create event last.
@@ -141,4 +160,19 @@ fn joiner_seals_without_evidence_until_the_timeout_of_events_that_nobody_supplie
     fixture.joiner.poll_requests(Limits::default().orphan_lifetime).unwrap();
     let operation = fixture.send_text("second");
     assert_eq!((operation.state, operation.sealed_unsynced), (OperationState::Sealed, false));
+}
+
+#[test]
+#[should_panic = "the target reads it"]
+fn removal_that_precedes_its_key_binds_a_joiner_after_a_flood_of_signed_exclusions() {
+    let mut fixture = Fixture::new(1 << 15);
+    let (flood, key_id) = (fixture.sign_leaves(4096), fixture.removal.header().key_id().unwrap());
+    let (envelopes, key) = withhold(fixture.relay.envelopes.clone(), key_id);
+    fixture.relay.envelopes = envelopes;
+    fixture.deliver_history(&[]);
+    fixture.joiner.deliver(flood);
+    fixture.joiner.deliver(vec![key.clone()]);
+    fixture.relay.envelopes.push(key);
+    fixture.send_text("secret");
+    assert!(!has_text(&mut fixture.mallory, fixture.group, "secret"), "the target reads it");
 }

@@ -1,0 +1,35 @@
+# A flood hides an unopened removal from a joiner
+
+Rank 1. Status: fixed for floods that need no secret. A flood that a member or former member signs is open. No release has had it.
+
+**Found by** reading, after [author proofs](../author-proofs.md) had replaced announcements.
+
+**Cause.** A proof opens only with the create event's key, which a joiner gets last. It then read the proofs of the events that it still held, and missed two kinds:
+
+1. Events that had expired, because 1,000,000 others had filled the quota or because they were orphans for 7 days. Digests count them, so no sync supplies them again.
+2. Events after the first 16,384 waiters of their key. This needs no full quota, only that many forged headers with the key's ID.
+
+In both tests the removed user read the joiner's message. The same two tests pass on 74fb5d5, also with the announcement delivered after the flood: a notice is never held, and
+it counted for an expired key too.
+
+**A wrong first test.** With the flood before the whole history, nothing leaked. The joiner's own keys had expired too, and their refetch prefetches the 512 nearest expired control
+events, which probably included the removal. The test now delivers the history, the flood, the removal and the create event in that order.
+
+**Fix.** When the create event is applied, the device reads every held waiter, and requests every expired control event once. `discarded_events` has those that have not arrived again.
+While a group has such a row, the sealing check treats its sync as unconfirmed. Later events are judged on arrival, even if they expire, so a flood cannot extend the set.
+
+| Option | Result |
+|---|---|
+| Exempt control events from the quota | Anybody can forge one, so the store would be unbounded. |
+| Request them, and rely on the existing wait for refetches | That wait ends after 12 requests, and the message would then count as confirmed. |
+| Block until all have arrived | A relay that supplies a forged event once would stop the joiner for good. |
+| Remove them from the digests, and require a new round | It needs no timeout, and is the better design. It was not built: relay and LAN rounds that are in flight would have to be discarded too. |
+| **Request them, and withhold the evidence** | Chosen. After the existing wait, the group's policy decides between `sealed_unsynced` and waiting. A row ends with the orphan lifetime. |
+
+**Cost.** A joiner downloads the expired control events twice, and the transaction of the create event lists them all. That was not measured with 1,000,000 events.
+
+**Open.** `unopened_events` keeps the newest 4,096 exclusions without a guarantor. A removal has none while its key or its signer's admission is missing, and a former member has the proof key. Its
+4,096 signed leaves under a withheld key delete the removal's row, and nothing reads that proof again. More rows would make each evaluation slower. A fix must read the proofs of deleted rows again when
+their keys or signers arrive.
+
+**Tests.** `membership_faults/floods.rs`. Its last test is the expected failure for the open case.
