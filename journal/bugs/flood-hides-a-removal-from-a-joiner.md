@@ -4,18 +4,19 @@ Rank 1. Status: fixed for floods that need no secret. A flood that a member or f
 
 **Found by** reading, after [author proofs](../author-proofs.md) had replaced announcements.
 
-**Cause.** A proof opens only with the create event's key, which a joiner gets last. It then read the proofs of the events that it still held, and missed two kinds:
+**Cause.** A proof opens only with the create event's key, which a joiner gets last. It then read the proofs of the events that it still held, and missed three kinds:
 
 1. Events that had expired, because 1,000,000 others had filled the quota or because they were orphans for 7 days. Digests count them, so no sync supplies them again.
 2. Events after the first 16,384 waiters of their key. This needs no full quota, only that many forged headers with the key's ID.
+3. Events whose key arrived after the create event. This needs no flood at all. It showed when the test of the open case below still leaked with no signed event.
 
-In both tests the removed user read the joiner's message. The same two tests pass on 74fb5d5, also with the announcement delivered after the flood: a notice is never held, and
+In each test the removed user read the joiner's message. The tests of the first two pass on 74fb5d5, also with the announcement delivered after the flood: a notice is never held, and
 it counted for an expired key too.
 
 **A wrong first test.** With the flood before the whole history, nothing leaked. The joiner's own keys had expired too, and their refetch prefetches the 512 nearest expired control
 events, which probably included the removal. The test now delivers the history, the flood, the removal and the create event in that order.
 
-**Fix.** When the create event is applied, the device reads every held waiter, and requests every expired control event once. `discarded_events` has those that have not arrived again.
+**Fix.** When the create event is applied, the device reads every held waiter of the unopened keys, and requests every expired control event once. A later key has its waiters read when it arrives. `discarded_events` has those that have not arrived again.
 While a group has such a row, the sealing check treats its sync as unconfirmed. Later events are judged on arrival, even if they expire, so a flood cannot extend the set.
 
 | Option | Result |
@@ -29,7 +30,7 @@ While a group has such a row, the sealing check treats its sync as unconfirmed. 
 **Cost.** A joiner downloads the expired control events twice, and the transaction of the create event lists them all. That was not measured with 1,000,000 events.
 
 **Open.** `unopened_events` keeps the newest 4,096 exclusions without a guarantor. A removal has none while its key or its signer's admission is missing, and a former member has the proof key. Its
-4,096 signed leaves under a withheld key delete the removal's row, and nothing reads that proof again. More rows would make each evaluation slower. A fix must read the proofs of deleted rows again when
-their keys or signers arrive.
+4,096 signed leaves under a withheld key delete the removal's row, and only the arrival of its key reads that proof again, if the removal is still held. The test has an expired removal; the case of a
+missing signer follows from the code. More rows would make each evaluation slower. A fix must track deleted rows like discarded events, without letting a continuous flood block sends.
 
 **Tests.** `membership_faults/floods.rs`. Its last test is the expected failure for the open case.

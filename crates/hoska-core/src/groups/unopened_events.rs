@@ -48,7 +48,7 @@ pub fn record_event(gate: &Batch, group: &Group, envelope: &Envelope) -> Result<
 }
 
 /// Stores the proofs of the unopened keys `key_ids` and of the membership events under them. They
-/// have arrived before the create event, whose control key opens them.
+/// may have arrived before the create event, whose control key opens them.
 pub fn record_held_events(gate: &Batch, group: &Group, key_ids: Vec<EventId>) -> Result<(), Error> {
     for key_id in key_ids {
         // Forged events could fill any lower limit than the quota of held events.

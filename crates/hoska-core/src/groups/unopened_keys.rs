@@ -51,9 +51,15 @@ impl Transaction<'_> {
 
     /// Records the proof of the control event `envelope`, which this device cannot apply now.
     pub(super) fn record_unopened_event(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        if let Some(group) = self.find_group(envelope.topic())?
-            && unopened_events::record_event(&self.gate, &group, envelope)?
-        {
+        let Some(group) = self.find_group(envelope.topic())? else { return Ok(()) };
+        // The events under a key may have arrived before the create event, and the key only now.
+        if envelope.key_seal().is_some() {
+            unopened_events::record_held_events(&self.gate, &group, vec![envelope.id()])?;
+            if unopened_events::has_key(&self.gate, group.id(), envelope.id())? {
+                self.changed_groups.insert(group.id());
+            }
+        }
+        if unopened_events::record_event(&self.gate, &group, envelope)? {
             self.changed_groups.insert(group.id());
         }
         Ok(())

@@ -107,17 +107,21 @@ impl Fixture {
         self.mallory.deliver([self.relay.envelopes.clone(), relay.envelopes.clone()].concat());
         self.joiner.get_operation(operation_id).unwrap()
     }
+
+    fn check_draft_waits(&mut self) {
+        let operation = self.send_text("secret");
+        assert!(!has_text(&mut self.mallory, self.group, "secret"), "the target reads it");
+        assert_eq!(operation.state, OperationState::Queued);
+        assert_eq!(self.joiner.get_group(self.group).unwrap().blocked_by, [self.remover]);
+    }
 }
 
 fn check_removal_binds_joiner(max_held_count: u32, forged_count: u32) {
     let mut fixture = Fixture::new(max_held_count);
     let flood = fixture.forge_events(forged_count);
     fixture.deliver_history(&flood);
-    fixture.answer_fetches(&[fixture.relay.envelopes.clone(), flood].concat());
-    let operation = fixture.send_text("secret");
-    assert!(!has_text(&mut fixture.mallory, fixture.group, "secret"), "the target reads it");
-    assert_eq!(operation.state, OperationState::Queued);
-    assert_eq!(fixture.joiner.get_group(fixture.group).unwrap().blocked_by, [fixture.remover]);
+    fixture.answer_fetches(&[flood, fixture.relay.envelopes.clone()].concat());
+    fixture.check_draft_waits();
 }
 
 #[test]
@@ -162,17 +166,29 @@ fn joiner_seals_without_evidence_until_the_timeout_of_events_that_nobody_supplie
     assert_eq!((operation.state, operation.sealed_unsynced), (OperationState::Sealed, false));
 }
 
-#[test]
-#[should_panic = "the target reads it"]
-fn removal_that_precedes_its_key_binds_a_joiner_after_a_flood_of_signed_exclusions() {
-    let mut fixture = Fixture::new(1 << 15);
-    let (flood, key_id) = (fixture.sign_leaves(4096), fixture.removal.header().key_id().unwrap());
+/// Delivers the key of the removal last, after `signed_count` exclusions that a former member has signed.
+fn check_removal_before_its_key_binds_joiner(forged_count: u32, signed_count: usize) {
+    let mut fixture = Fixture::new(MAX_HELD_COUNT);
+    let (flood, leaves) = (fixture.forge_events(forged_count), fixture.sign_leaves(signed_count));
+    let key_id = fixture.removal.header().key_id().unwrap();
     let (envelopes, key) = withhold(fixture.relay.envelopes.clone(), key_id);
     fixture.relay.envelopes = envelopes;
-    fixture.deliver_history(&[]);
-    fixture.joiner.deliver(flood);
+    fixture.deliver_history(&flood);
+    fixture.answer_fetches(&[flood, fixture.relay.envelopes.clone()].concat());
+    fixture.joiner.deliver(leaves);
     fixture.joiner.deliver(vec![key.clone()]);
     fixture.relay.envelopes.push(key);
-    fixture.send_text("secret");
-    assert!(!has_text(&mut fixture.mallory, fixture.group, "secret"), "the target reads it");
+    fixture.check_draft_waits();
+}
+
+#[test]
+fn removal_binds_a_joiner_that_receives_its_key_after_the_create_event() {
+    check_removal_before_its_key_binds_joiner(0, 0);
+    check_removal_before_its_key_binds_joiner(2 * MAX_HELD_COUNT, 64);
+}
+
+#[test]
+#[should_panic = "the target reads it"]
+fn expired_removal_binds_a_joiner_after_a_flood_of_signed_exclusions() {
+    check_removal_before_its_key_binds_joiner(2 * MAX_HELD_COUNT, 4096);
 }
