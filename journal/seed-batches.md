@@ -130,3 +130,7 @@ The first and fourth columns count gaps by an earlier, wider definition, so they
 One stored scenario became late: `seed-2001004911`, with 2 of 16 seeds and by less than 0.1 s, from none.
 
 **Planted defects.** Without the blocker for a returned creator, `NoImplicitReadmission` failed with both seeds tried. Without the mark `sealed_unsynced`, so did `BindingRemovalBinds`.
+
+**700 seeds of each of the six kinds,** from 110,000,000 on, ran on `13b312c7`, which lacks only the fix for floods. Three were late: 110000032 by 1.1 s, 110000166 by 12.9 s under four faults, and 4110000448 by 0.4 s.
+Seed 110000596 fails `Convergence`, and was not shrunk. A copy of a removed user's device seals a message under its old key 48 s after the removal, and that user is added again and leaves. Three devices mark the message,
+as a user would expect, and the model expects no mark. The model is the likelier to be wrong, but that was not shown.
