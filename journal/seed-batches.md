@@ -133,4 +133,5 @@ One stored scenario became late: `seed-2001004911`, with 2 of 16 seeds and by le
 
 **700 seeds of each of the six kinds,** from 110,000,000 on, ran on `13b312c7`, which lacks only the fix for floods. Three were late: 110000032 by 1.1 s, 110000166 by 12.9 s under four faults, and 4110000448 by 0.4 s.
 Seed 110000596 fails `Convergence`, and was not shrunk. A copy of a removed user's device seals a message under its old key 48 s after the removal, and that user is added again and leaves. Three devices mark the message,
-as a user would expect, and the model expects no mark. The model is the likelier to be wrong, but that was not shown.
+as a user would expect, and the model expects no mark. The model was wrong. Shrunk to 16 steps, the leave lists no message of that device, and the model covered every epoch before the leaver's second admission, as it does for an admin who could not read those epochs.
+A leaver could read every epoch in which its devices had the right to write, so that exemption would only have hidden messages from the time of its removal. The protocol's text had the same omission. The scenario is a regression.

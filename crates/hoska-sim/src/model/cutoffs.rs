@@ -267,10 +267,14 @@ impl History {
         items.collect()
     }
 
-    /// Returns the epoch of the earliest live grant of the author of the membership event `id`.
+    /// Returns the epoch of the earliest live grant of the author of the membership event `id`. A
+    /// leave has none, because it ends the grants of its author.
     fn find_admission_epoch(&self, id: Id) -> Option<u32> {
         let (view, user) =
             (self.get_view(self.find_event(id)?.key?), self.get_control(id).author.user);
+        if self.get_control(id).removes(user) {
+            return None;
+        }
         let grants = view.iter_grants(user).filter(|(grant, _)| view.is_grant_live(user, *grant));
         grants.map(|(grant, _)| self.get_rank(grant).0).min()
     }
