@@ -9,7 +9,7 @@ use clap::Parser;
 use crate::clock::to_seconds;
 use crate::fleet::run_node;
 use crate::micro::{catch_up, unblock};
-use crate::node::{Layout, Node, Placement};
+use crate::node::{Layout, Node, PhaseLog, Placement};
 use crate::packets::{PacketNetwork, unshare_network};
 use crate::report::{Measurements, Report};
 use crate::scenario::{Overrides, Scenario};
@@ -36,7 +36,7 @@ pub struct DescribeOptions {
 pub struct RunOptions {
     #[command(flatten)]
     scenario: ScenarioOptions,
-    /// The directory into which node 0 writes report.json and report.html
+    /// The directory into which node 0 writes report.json, report.html and deliveries.csv
     #[arg(long)]
     output: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Several machines")]
@@ -98,12 +98,13 @@ async fn run_fleet(
     directory: &Path,
     output: Option<&Path>,
 ) -> Result<()> {
+    let phase_log = PhaseLog::start();
     let schedule = Arc::new(Schedule::derive(scenario));
     let (hub, server) = layout.connect_to_hub().await?;
     let options = schedule.scenario.packets.as_ref();
     let packets =
         options.map(|options| PacketNetwork::create(schedule.clone(), options)).transpose()?;
-    let mut node = Node { schedule: schedule.clone(), layout, directory, hub, packets };
+    let mut node = Node { schedule: schedule.clone(), layout, directory, hub, packets, phase_log };
     let measurements = run_node(&mut node).await?;
     let all_measurements = node.hub.exchange([(Some(0), measurements)]).await?;
     drop(node);
@@ -131,6 +132,7 @@ pub fn describe_scenario(options: &DescribeOptions) -> Result<()> {
     );
     println!("{} messages and {} membership or device changes", sends.len(), changes.len());
     println!("{deliveries_per_second:.0} deliveries/s for {} s", scenario.duration_s);
+    println!("{:.0}% of the messages have an idle sender", 100.0 * schedule.compute_idle_share());
     options.devices.iter().try_for_each(|&device| describe_device(&schedule, device))
 }
 

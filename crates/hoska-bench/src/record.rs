@@ -64,6 +64,17 @@ pub enum Entry {
     InvalidEventImported {
         event: EventKey,
     },
+    /// The device had sealed a send without evidence that it knew the group's members.
+    SealedUnsynced {
+        send: SendIndex,
+    },
+    /// A TCP connection to a relay was established.
+    Connected {
+        time: Micros,
+    },
+    Disconnected {
+        time: Micros,
+    },
     Feed(FeedRecord),
     Final(FinalState),
 }
@@ -80,6 +91,17 @@ pub struct FeedRecord {
     pub dependencies: Vec<EventKey>,
     /// Set for an applied message whose text is one that the benchmark builds.
     pub message: Option<ShownMessage>,
+    /// The read that probably brought the message.
+    pub arrival: Option<Arrival>,
+}
+
+/// A read from a connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub relay: Option<u16>,
+    /// When the kernel received the last packet of the read.
+    pub socket_time: Micros,
+    pub read_time: Micros,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

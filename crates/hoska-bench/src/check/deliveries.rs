@@ -43,7 +43,9 @@ impl DeviceCheck<'_> {
             let apply_time = apply_times.get(&send).copied();
             Some((self.check_delivery(&deadlines, &changes, access_end, send, apply_time)?, send))
         });
-        if let Some((latency, send)) = latencies.max() {
+        let latencies: Vec<_> = latencies.collect();
+        self.sample_deliveries(feed, &latencies);
+        if let Some(&(latency, send)) = latencies.iter().max() {
             self.record_slowest_delivery(latency, send);
         }
         for &send in apply_times.keys() {
@@ -171,10 +173,7 @@ impl DeviceCheck<'_> {
             return None;
         }
         let latency = apply_time.map(|time| deadlines.compute_latency(index, time));
-        self.measurements
-            .get_window(schedule.get_window(send.time))
-            .latency
-            .record_optional(latency);
+        self.measurements.record_latency(schedule, send.time, latency);
         let classes = [send.device, self.device].map(|it| schedule.get_device(it).link_class);
         self.measurements.links.deliveries.entry(classes.into()).or_default().record(latency);
         latency

@@ -12,6 +12,7 @@ mod missing_causes;
 mod outcomes;
 mod outliers;
 mod relay_egress;
+mod stages;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ mod tests;
 pub use link_time::Links;
 pub use missing_causes::MissingSends;
 pub use outcomes::Outcomes;
+pub use stages::compute_sample_interval;
 
 use crate::clock::RunClock;
 use crate::record::{Entry, Record};
@@ -33,6 +35,8 @@ pub struct Checker<'a> {
     pub missing_sends: &'a MissingSends,
     pub links: &'a Links<'a>,
     pub clock: RunClock,
+    /// The result of [`compute_sample_interval`].
+    pub sample_interval: u64,
 }
 
 /// The check of one device.
@@ -42,6 +46,7 @@ struct DeviceCheck<'a> {
     missing_sends: &'a MissingSends,
     links: &'a Links<'a>,
     clock: RunClock,
+    sample_interval: u64,
     device: DeviceIndex,
     record: &'a Record,
     measurements: Measurements,
@@ -49,7 +54,7 @@ struct DeviceCheck<'a> {
 
 impl Checker<'_> {
     pub fn check_device(self, device: DeviceIndex, record: &Record) -> Measurements {
-        let Self { schedule, outcomes, missing_sends, links, clock } = self;
+        let Self { schedule, outcomes, missing_sends, links, clock, sample_interval } = self;
         let measurements = Measurements::default();
         let mut check = DeviceCheck {
             schedule,
@@ -57,6 +62,7 @@ impl Checker<'_> {
             missing_sends,
             links,
             clock,
+            sample_interval,
             device,
             record,
             measurements,
@@ -68,6 +74,7 @@ impl Checker<'_> {
         let apply_times = check.check_feed(&feed);
         check.check_deliveries(&feed, &apply_times);
         check.record_send_delays(&apply_times);
+        check.count_connections();
         check.check_final_state(&feed);
         check.measurements
     }

@@ -193,7 +193,7 @@ impl DeviceCheck<'_> {
     /// Checks that each send was saved on enough relays or got an explicit error.
     pub(super) fn check_sends(&mut self) {
         let (mut started, mut answered) = (BTreeSet::new(), BTreeSet::new());
-        let (mut saved, mut refused) = (HashSet::new(), HashSet::new());
+        let [mut saved, mut refused, mut unsynced] = [(); 3].map(|()| HashSet::new());
         let (schedule, origin, device) = (self.schedule, self.clock.origin, self.device);
         for entry in self.iter_entries() {
             match *entry {
@@ -221,6 +221,10 @@ impl DeviceCheck<'_> {
                         let window = schedule.get_window(time - origin);
                         self.measurements.get_window(window).refused_count += 1;
                     }
+                }
+                Entry::SealedUnsynced { send } if unsynced.insert(send) => {
+                    let window = schedule.get_window(schedule.get_send(send).time);
+                    self.measurements.get_window(window).sealed_unsynced_count += 1;
                 }
                 Entry::Failed { send, ref error, .. } => {
                     answered.insert(send);

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use super::DeviceCheck;
 use crate::clock::{Micros, to_seconds};
+use crate::device::plan::is_save_timed;
 use crate::record::Entry;
+use crate::report::SendSample;
 use crate::schedule::SendIndex;
 
 impl DeviceCheck<'_> {
@@ -27,8 +29,12 @@ impl DeviceCheck<'_> {
             let scheduled_time = Some(schedule.get_send(index).time).filter(|&time| time >= 0)?;
             times.get(&index).map(|time| time - scheduled_time)
         };
-        for delay in call_times.keys().filter_map(|&send| get_delay(apply_times, send)) {
-            self.measurements.seal_delay.record(delay);
+        for &send in call_times.keys() {
+            let delays = get_delay(&call_times, send).zip(get_delay(apply_times, send));
+            let Some((called, sealed)) = delays else { continue };
+            self.measurements.seal_delay.record(sealed);
+            let saved = get_delay(&save_times, send).filter(|_| is_save_timed(send));
+            self.measurements.stages.sends.push(SendSample { send, called, sealed, saved });
         }
         let delays =
             save_times.keys().filter_map(|&send| Some((get_delay(&save_times, send)?, send)));

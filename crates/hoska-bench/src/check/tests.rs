@@ -152,8 +152,14 @@ impl Run {
         let missing_sends = &events.fold(MissingSends::default(), MissingSends::merge);
         let references = ClassMeasurements::default();
         let links = Links::new(schedule, &references);
-        let checker =
-            Checker { schedule, outcomes: &outcomes, missing_sends, links: &links, clock };
+        let checker = Checker {
+            schedule,
+            outcomes: &outcomes,
+            missing_sends,
+            links: &links,
+            clock,
+            sample_interval: 1,
+        };
         let results = records.map(|(device, record)| checker.check_device(device, record));
         results.fold(Measurements::default(), Measurements::merge)
     }
@@ -206,7 +212,17 @@ fn build_feed_entry(
 ) -> Entry {
     let dependencies = message.map(|_| KEY_EVENT).into_iter().collect();
     let (change, group) = (Change::Applied, Some(GROUP));
-    Entry::Feed(FeedRecord { sequence: 0, time, change, kind, event, group, dependencies, message })
+    Entry::Feed(FeedRecord {
+        sequence: 0,
+        time,
+        change,
+        kind,
+        event,
+        group,
+        dependencies,
+        message,
+        arrival: None,
+    })
 }
 
 fn iter_feed(entries: &mut [Entry]) -> impl Iterator<Item = &mut FeedRecord> {

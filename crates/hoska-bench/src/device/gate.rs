@@ -10,6 +10,7 @@ use futures_util::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::watch;
 
+use super::activity::{Activity, OpenConnection};
 use super::shaping::Direction;
 
 /// Counts the bytes of `source`, and fails once the link has been disconnected.
@@ -17,12 +18,23 @@ pub struct GatedReader<R> {
     source: R,
     direction: Arc<Direction>,
     disconnection: Fuse<BoxFuture<'static, ()>>,
+    _connection: OpenConnection,
 }
 
 impl<R> GatedReader<R> {
-    pub fn new(source: R, direction: Arc<Direction>, mut is_up: watch::Receiver<bool>) -> Self {
+    pub fn new(
+        source: R,
+        direction: Arc<Direction>,
+        mut is_up: watch::Receiver<bool>,
+        activity: &Activity,
+    ) -> Self {
         let disconnection = async move { drop(is_up.wait_for(|&is_up| !is_up).await) };
-        Self { source, direction, disconnection: disconnection.boxed().fuse() }
+        Self {
+            source,
+            direction,
+            disconnection: disconnection.boxed().fuse(),
+            _connection: activity.open_connection(),
+        }
     }
 }
 

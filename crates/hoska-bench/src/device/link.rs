@@ -13,6 +13,7 @@ use tokio::net::tcp::OwnedWriteHalf;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::activity::{Activity, TimestampingReader};
 use super::gate::GatedReader;
 use super::shaping::{Direction, ShapedReader, TIMER_SLACK};
 use crate::clock::{Micros, RunClock, get_time, sleep_until, to_micros};
@@ -50,6 +51,9 @@ pub struct Link {
     separations: Arc<OnceLock<Vec<Separation>>>,
     /// Runs the link, which must go on while the device's own runtime waits for a commit.
     runtime: Handle,
+    /// By the index of the relay.
+    relay_addresses: Arc<[String]>,
+    pub activity: Activity,
 }
 
 impl LinkProfile {
@@ -92,7 +96,7 @@ impl Connector for Link {
 
 impl Link {
     /// Creates a link that runs on the current runtime.
-    pub fn new(profile: LinkProfile, has_packets: bool) -> Self {
+    pub fn new(profile: LinkProfile, has_packets: bool, relay_addresses: &[String]) -> Self {
         Self {
             has_packets,
             round_trip: profile.down_delay + profile.up_delay,
@@ -103,6 +107,8 @@ impl Link {
             is_up: watch::Sender::new(true),
             separations: Arc::default(),
             runtime: Handle::current(),
+            relay_addresses: relay_addresses.into(),
+            activity: Activity::default(),
         }
     }
 
@@ -140,7 +146,8 @@ impl Link {
         if self.has_packets {
             // The production connector, so that its socket options are measured.
             let (reader, writer) = tokio::io::split(TcpConnector.connect(&address).await?);
-            let reader = GatedReader::new(reader, self.down, self.is_up.subscribe());
+            let reader =
+                GatedReader::new(reader, self.down, self.is_up.subscribe(), &self.activity);
             return Ok(Box::new(tokio::io::join(reader, writer)));
         }
         for (hidden_address, interval) in self.separations.get().into_iter().flatten() {
@@ -150,12 +157,14 @@ impl Link {
         }
         // The TCP handshake takes one round trip.
         sleep_until(get_time() + self.round_trip).await;
+        let relay = (0..).zip(&*self.relay_addresses).find(|it| *it.1 == address).map(|it| it.0);
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let (device_end, link_end) = tokio::io::duplex(SOCKET_BUFFER_LENGTH);
         let runtime = self.runtime.clone();
         if self.is_downlink_polled {
             let (from_relay, to_relay) = socket.into_split();
+            let from_relay = TimestampingReader::new(from_relay, relay, &self.activity)?;
             let downlink = ShapedReader::new(from_relay, self.down.clone());
             runtime.spawn(self.run_uplink(link_end, to_relay));
             return Ok(Box::new(tokio::io::join(downlink, device_end)));
@@ -163,6 +172,7 @@ impl Link {
         let socket = socket.into_std()?;
         runtime.spawn(async move {
             let (from_relay, to_relay) = TcpStream::from_std(socket)?.into_split();
+            let from_relay = TimestampingReader::new(from_relay, relay, &self.activity)?;
             let (from_device, mut to_device) = tokio::io::split(link_end);
             let mut downlink = ShapedReader::new(from_relay, self.down.clone());
             // Dropping the streams tells both ends that the connection is gone.

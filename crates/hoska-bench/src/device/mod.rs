@@ -1,6 +1,7 @@
 //! A device process: a production device, and an application that follows a plan and records what
 //! it observes through the public interface.
 
+mod activity;
 mod commits;
 mod gate;
 mod link;
@@ -26,19 +27,29 @@ use tokio::sync::Notify;
 pub use link::{LinkProfile, Separation};
 
 use crate::channel::{read_message, write_message};
-use crate::clock::{Micros, RunClock};
+use crate::clock::{Micros, RunClock, get_time, sleep_until};
 use crate::record::{Entry, RecordWriter};
 use crate::schedule::{GroupIndex, SendIndex};
 use commits::CommitTimes;
 use link::Link;
 use observer::KnownGroup;
-use plan::{DevicePlan, Operation, Phase, Progress};
+use plan::{DevicePlan, Operation, Phase, Progress, is_save_timed};
 use queued_grants::QueuedGrant;
 use revocations::Revocation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The shortest interval between the polls of a send whose saving is timed.
+const MIN_POLL_INTERVAL: Micros = 10_000;
+
+/// A send that is neither saved nor failed.
+#[derive(Clone, Copy)]
+struct UnsavedSend {
+    operation: OperationId,
+    call_time: Micros,
+    is_refusal_recorded: bool,
+}
 
 /// The state that the process's tasks share. They all run on one thread.
 struct Application {
@@ -52,8 +63,7 @@ struct Application {
     commit_times: CommitTimes,
     group_indexes: RefCell<HashMap<GroupId, GroupIndex>>,
     groups: RefCell<BTreeMap<GroupIndex, KnownGroup>>,
-    /// The sends that are neither saved nor failed, and whether a refusal is recorded for each.
-    unsaved: RefCell<BTreeMap<SendIndex, (OperationId, bool)>>,
+    unsaved: RefCell<BTreeMap<SendIndex, UnsavedSend>>,
     has_sent: Notify,
     queued_grants: RefCell<Vec<QueuedGrant>>,
     has_queued_grant: Notify,
@@ -68,7 +78,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         move || if is_ahead { SystemTime::now() + offset } else { SystemTime::now() - offset };
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
-    let link = Link::new(plan.link, plan.namespace.is_some());
+    let link = Link::new(plan.link, plan.namespace.is_some(), &plan.relay_addresses);
     let options = DeviceOptions {
         connector: Arc::new(link.clone()),
         low_power: plan.low_power,
@@ -192,11 +202,27 @@ impl Application {
     async fn follow_operations(&self) -> Result<()> {
         loop {
             self.has_sent.notified().await;
+            let mut last_poll_time = get_time();
             while !self.unsaved.borrow().is_empty() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                self.poll_operations().await?;
+                tokio::select! {
+                    () = sleep_until(self.compute_poll_time(last_poll_time)) => {
+                        self.poll_operations().await?;
+                        last_poll_time = get_time();
+                    }
+                    () = self.has_sent.notified() => {}
+                }
             }
         }
+    }
+
+    /// A send whose saving is timed is polled at intervals of a quarter of its age.
+    fn compute_poll_time(&self, last_poll_time: Micros) -> Micros {
+        let unsaved = self.unsaved.borrow();
+        let timed = unsaved.iter().filter(|&(&send, _)| is_save_timed(send)).map(|(_, send)| {
+            let start = last_poll_time.max(send.call_time);
+            start + ((start - send.call_time) / 4).max(MIN_POLL_INTERVAL)
+        });
+        timed.fold(last_poll_time + POLL_INTERVAL.as_micros() as Micros, Micros::min)
     }
 
     async fn report_progress(&self, mut reports: impl AsyncWrite + Unpin) -> Result<()> {
@@ -211,6 +237,7 @@ impl Application {
             if !reported.has_joined && self.has_joined().await? {
                 self.progress.update(|progress| Progress { has_joined: true, ..progress });
             }
+            self.record_connections()?;
             self.record.borrow_mut().flush()?;
             if reported != self.progress.get() {
                 reported = self.progress.get();

@@ -9,8 +9,8 @@ use hoska_device::model::{
 };
 use hoska_device::{Engine, Error};
 
-use super::Application;
 use super::plan::{Progress, parse_name};
+use super::{Application, UnsavedSend};
 use crate::clock::get_time;
 use crate::record::{Entry, FeedRecord, FinalState, GroupState, ShownMessage};
 use crate::schedule::GroupIndex;
@@ -50,18 +50,24 @@ impl Application {
             }
             group.map(|group| self.record_carrier(&entry, group)).transpose()?;
             self.sequence.set(entry.sequence);
+            let time = self.commit_times.take_time(entry.sequence);
             self.append(&Entry::Feed(FeedRecord {
                 sequence: entry.sequence,
-                time: self.commit_times.take_time(entry.sequence),
+                time,
                 change: entry.change,
                 kind: entry.kind,
                 event: get_event_key(entry.event_id),
                 group,
                 dependencies: entry.dependencies.into_iter().map(get_event_key).collect(),
                 message,
+                arrival: message.and_then(|_| self.link.activity.find_arrival(time)),
             }))?;
         }
         Ok(())
+    }
+
+    pub(super) fn record_connections(&self) -> Result<()> {
+        self.link.activity.take_connection_entries().iter().try_for_each(|it| self.append(it))
     }
 
     /// Returns the index of a group, unless the device does not list it.
@@ -124,18 +130,21 @@ impl Application {
     pub(super) async fn poll_operations(&self) -> Result<()> {
         let unsaved: Vec<_> = self.unsaved.borrow().clone().into_iter().collect();
         for page in unsaved.chunks(PAGE_LENGTH) {
-            let ids: Vec<_> = page.iter().map(|(_, (id, _))| *id).collect();
+            let ids: Vec<_> = page.iter().map(|(_, send)| send.operation).collect();
             let operations: Vec<_> = (self.device)
                 .call(|engine| ids.into_iter().map(|id| engine.get_operation(id)).collect())
                 .await?;
             let (time, mut unsaved) = (get_time(), self.unsaved.borrow_mut());
-            for (&(send, (id, was_refused)), mut operation) in page.iter().zip(operations) {
+            for (&(send, state), mut operation) in page.iter().zip(operations) {
                 match (operation.state, operation.error) {
                     (OperationState::Saved, _) => {
                         operation.relays.sort_unstable();
                         operation.relays.dedup();
                         let relay_count = operation.relays.len();
                         self.append(&Entry::Saved { send, time, relay_count })?;
+                        if operation.sealed_unsynced {
+                            self.append(&Entry::SealedUnsynced { send })?;
+                        }
                         unsaved.remove(&send);
                     }
                     (OperationState::Failed, error) => {
@@ -143,9 +152,9 @@ impl Application {
                         self.append(&Entry::Failed { send, time, error })?;
                         unsaved.remove(&send);
                     }
-                    (_, Some(_)) if !was_refused => {
+                    (_, Some(_)) if !state.is_refusal_recorded => {
                         self.append(&Entry::Refused { send, time })?;
-                        unsaved.insert(send, (id, true));
+                        unsaved.insert(send, UnsavedSend { is_refusal_recorded: true, ..state });
                     }
                     _ => {}
                 }
@@ -164,6 +173,7 @@ impl Application {
             })
             .await?;
         self.record_feed(status.sequence).await?;
+        self.record_connections()?;
         self.append(&Entry::Final(FinalState { status, groups, missing_keys, received_bytes }))?;
         self.record.borrow_mut().flush()
     }

@@ -9,9 +9,9 @@ use hoska_device::model::{
 };
 use hoska_wire::{Class, Envelope};
 
-use super::Application;
 use super::plan::{ChangeRequest, Operation, parse_name};
 use super::queued_grants::QueuedGrant;
+use super::{Application, UnsavedSend};
 use crate::clock::{Micros, get_time};
 use crate::record::Entry;
 use crate::schedule::{ChangeIndex, GroupIndex, Reply, Send, SendIndex, derive_rng};
@@ -74,7 +74,12 @@ impl Application {
         let indexes = sends.iter().map(|(index, _)| *index);
         match call.await {
             Ok(ids) => {
-                let operations = ids.into_iter().map(|id| (id, false));
+                let call_time = get_time();
+                let operations = ids.into_iter().map(|operation| UnsavedSend {
+                    operation,
+                    call_time,
+                    is_refusal_recorded: false,
+                });
                 self.unsaved.borrow_mut().extend(indexes.zip(operations));
                 self.has_sent.notify_one();
             }

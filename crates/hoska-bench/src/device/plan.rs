@@ -20,6 +20,8 @@ pub struct DevicePlan {
     pub link: LinkProfile,
     /// The network namespace of a device whose link is emulated outside it, on packets.
     pub namespace: Option<RawFd>,
+    /// By the index of the relay.
+    pub relay_addresses: Vec<String>,
     pub clock_offset_s: f64,
     pub low_power: bool,
     /// The groups that the device must have joined before the run starts, with their sizes.
@@ -74,6 +76,12 @@ pub struct Progress {
     /// The device has performed every operation, and every send is saved or has failed.
     pub has_sent_all: bool,
     pub message_count: u64,
+}
+
+/// Returns whether the sender polls `send` often enough to time its saving. Each poll wakes the
+/// device, so few sends are timed.
+pub fn is_save_timed(send: SendIndex) -> bool {
+    send.is_multiple_of(16)
 }
 
 pub fn get_store_directory(device_directory: &Path) -> PathBuf {

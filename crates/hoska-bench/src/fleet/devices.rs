@@ -1,6 +1,6 @@
 //! Supervises a node's device processes, and checks their records.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -10,13 +10,13 @@ use tokio::task::{JoinHandle, block_in_place};
 
 use super::population::provision_devices;
 use crate::channel::{read_message, write_message};
-use crate::check::{Checker, Links, MissingSends, Outcomes};
-use crate::clock::RunClock;
+use crate::check::{Checker, Links, MissingSends, Outcomes, compute_sample_interval};
+use crate::clock::{Micros, RunClock, get_time};
 use crate::device::plan::{DevicePlan, Phase, Progress};
 use crate::node::{Clients, NetworkAccess, Node, Tracker, UsageMeter};
 use crate::packets::PacketNetwork;
 use crate::record::{Record, read_record};
-use crate::report::{Measurements, Promise};
+use crate::report::{Measurements, Promise, add_thread_times};
 use crate::schedule::{OutageKind, Schedule};
 use crate::system::{get_core_count, read_pss};
 use crate::worker::{Process, Role, WorkerOptions, read_log_tail};
@@ -43,6 +43,8 @@ struct DeviceProcess {
     /// Ends when the process has exited.
     reader: JoinHandle<()>,
     meter: UsageMeter,
+    /// From the start of the first process until it reported that it has joined its groups.
+    join_duration: Arc<OnceLock<Micros>>,
 }
 
 impl DeviceShard {
@@ -55,6 +57,7 @@ impl DeviceShard {
         let start = Instant::now();
         let plans = provision_devices(node, access, tracker).await?;
         eprintln!("provisioned {} devices in {:.1?}", plans.len(), start.elapsed());
+        node.phase_log.finish_phase("provisioning");
         let ramp = Duration::from_secs_f64(node.schedule.scenario.population.join_ramp_s);
         let interval = ramp.div_f64(plans.len().max(1) as f64);
         // A random phase keeps the nodes from starting their devices at the same instants.
@@ -74,6 +77,7 @@ impl DeviceShard {
         shard
             .wait_for_all("joined their groups", |slot| tracker.lock_progress(slot).has_joined)
             .await?;
+        node.phase_log.finish_phase("joining");
         node.hub.synchronize().await?;
         if node.schedule.scenario.history.is_some() {
             shard.start_phase(Phase::History).await;
@@ -123,6 +127,8 @@ impl DeviceShard {
             }
             device.meter.stop(&device.process);
             measurements.totals.device_cpu_seconds += device.meter.cpu_seconds;
+            add_thread_times(&mut measurements.device_threads, &device.meter.threads);
+            device.join_duration.get().inspect(|&&it| measurements.join_durations.record(it));
         }
         for devices in self.devices.chunks_mut(16 * get_core_count()) {
             let deadline = tokio::time::Instant::now() + FINISH_TIMEOUT;
@@ -175,7 +181,9 @@ impl Clients for DeviceShard {
                 (OutageKind::Crash, false) => {
                     let restarted =
                         DeviceProcess::spawn(device.plan.clone(), slot, &self.tracker).await?;
-                    *device = DeviceProcess { meter: device.meter, ..restarted };
+                    let (meter, join_duration) =
+                        (device.meter.clone(), device.join_duration.clone());
+                    *device = DeviceProcess { meter, join_duration, ..restarted };
                     device.start_phase(Phase::Run(clock)).await;
                 }
                 // The device or its link has the others.
@@ -222,8 +230,15 @@ impl Clients for DeviceShard {
             &node.hub.gather(local).await?.into_iter().fold(sends, MissingSends::merge);
 
         let links = Links::new(schedule, &usage.links);
-        let checker =
-            Checker { schedule, outcomes: &outcomes, missing_sends, links: &links, clock };
+        let sample_interval = compute_sample_interval(schedule);
+        let checker = Checker {
+            schedule,
+            outcomes: &outcomes,
+            missing_sends,
+            links: &links,
+            clock,
+            sample_interval,
+        };
         let check = |slot: usize, record: &Record| checker.check_device(devices[slot], record);
         let checks = self.fold_records(check, Measurements::merge)?;
         Ok(usage.merge(checks))
@@ -236,12 +251,17 @@ impl DeviceProcess {
         let (process, channel) = worker.spawn(&plan, &plan.directory.join("log")).await?;
         let ((mut reports, commands), tracker) = (channel.into_split(), tracker.clone());
         *tracker.lock_progress(slot) = Progress::default();
+        let (start, join_duration) = (get_time(), Arc::new(OnceLock::new()));
+        let shared_duration = join_duration.clone();
         let reader = tokio::spawn(async move {
-            while let Ok(progress) = read_message(&mut reports).await {
+            while let Ok(progress) = read_message::<Progress>(&mut reports).await {
+                if progress.has_joined {
+                    shared_duration.get_or_init(|| get_time() - start);
+                }
                 *tracker.lock_progress(slot) = progress;
             }
         });
-        Ok(Self { plan, process, commands, reader, meter: UsageMeter::default() })
+        Ok(Self { plan, process, commands, reader, meter: UsageMeter::default(), join_duration })
     }
 
     async fn start_phase(&mut self, phase: Phase) {

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::OptionFuture;
 
 use crate::clock::{Micros, RunClock, SECOND, get_time, to_micros, to_seconds};
 use crate::light::{LightClients, NatsServers};
 use crate::node::hub::DEFAULT_ROUND_TIMEOUT;
-use crate::node::{Clients, Monitor, Node, Servers, Tracker};
+use crate::node::{Clients, Echo, Monitor, Node, Servers, Tracker};
 use crate::report::{Measurements, NodeUsage};
 use crate::scenario::ClientMode;
 use devices::DeviceShard;
@@ -44,6 +45,7 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
         return measure(node, servers, clients, &tracker).await;
     }
     let (relays, access) = RelayHost::start(node).await?;
+    node.phase_log.finish_phase("starting relays");
     if node.schedule.scenario.clients == ClientMode::Light {
         let clients = LightClients::connect_to_relays(node, &access, &tracker).await?;
         return measure(node, relays, clients, &tracker).await;
@@ -79,6 +81,7 @@ async fn measure(
     mut clients: impl Clients,
     tracker: &Tracker,
 ) -> Result<Measurements> {
+    let echo = Echo::bind(node).await?;
     node.hub.synchronize().await?;
     let first_offset = node.hub.measure_clock_offset().await?;
     node.hub.synchronize().await?;
@@ -90,7 +93,9 @@ async fn measure(
     eprintln!("the run starts at Unix time {start_time:.3}");
     // From here on, losing a node that hosts relays is a fault like any other.
     node.hub.tolerates_lost_nodes = true;
-    let monitor = Monitor::start(node.directory, clock, node.schedule.scenario.duration_s);
+    node.phase_log.finish_phase("waiting for all nodes");
+    let monitor = Monitor::start(node.directory, clock, &node.schedule.scenario);
+    let echo = echo.map(|echo| echo.start(clock, to_micros(node.schedule.scenario.duration_s)));
     let participants = async {
         tokio::try_join!(servers.run(clock), clients.run(clock))?;
         std::future::pending().await
@@ -99,27 +104,40 @@ async fn measure(
         failure = participants => return failure,
         result = wait_for_end(node, clock, tracker) => result?,
     }
-    let (cpu_utilization, fsync_durations) = monitor.finish().await?;
+    let machine = monitor.finish().await?;
+    let round_trips = OptionFuture::from(echo).await.transpose()?.unwrap_or_default();
+    node.phase_log.finish_phase("traffic");
     let last_offset = node.hub.measure_clock_offset().await?;
     let clock_error = (last_offset.offset - first_offset.offset).abs() + first_offset.uncertainty;
 
     eprintln!("checking");
     let mut measurements = servers.read_usage().merge(clients.finish(node, clock).await?);
-    let latency = measurements.sum_latencies();
+    node.phase_log.finish_phase("checking");
+    let (latency, fsync_durations) = (measurements.sum_latencies(), machine.fsync_durations);
     let usage = NodeUsage {
         index: node.layout.index,
         core_count: crate::system::get_core_count(),
         device_count: tracker.list_devices().len(),
-        cpu_utilization,
+        delivery_count: measurements.totals.delivery_count,
+        cpu_utilization: 1.0 - machine.usage.sum_cpu_shares(&["idle", "iowait"]),
+        round_trip_p50_ms: round_trips.get_quantile(0.5) / 1e3,
+        round_trip_p90_ms: round_trips.get_quantile(0.9) / 1e3,
+        fsync_p50_ms: fsync_durations.get_quantile(0.5) / 1e3,
         fsync_p99_ms: fsync_durations.get_quantile(0.99) / 1e3,
         fsync_max_ms: fsync_durations.get_quantile(1.0) / 1e3,
         clock_error_ms: to_seconds(clock_error) * 1e3,
         latency_p50_ms: latency.get_quantile(0.5) / 1e3,
         latency_p99_ms: latency.get_quantile(0.99) / 1e3,
+        device_threads: measurements.device_threads.clone(),
+        traffic: machine.usage,
+        windows: machine.windows,
+        phases: node.phase_log.phases.clone(),
     };
     if node.layout.node_count > 1 {
-        eprintln!("{usage:.2?}, violated promises: {:?}", measurements.violations.keys());
+        let (usage, violations) = (serde_json::to_string(&usage)?, measurements.violations.keys());
+        eprintln!("{usage}\nviolated promises: {violations:?}");
     }
+    measurements.round_trips = round_trips;
     measurements.nodes.push(usage);
     Ok(measurements)
 }

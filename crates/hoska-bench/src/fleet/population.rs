@@ -38,7 +38,7 @@ pub async fn provision_devices(
     access: &NetworkAccess,
     tracker: &Tracker,
 ) -> Result<Vec<DevicePlan>> {
-    let Node { schedule, layout, directory, hub, packets } = node;
+    let Node { schedule, layout, directory, hub, packets, .. } = node;
     let users: Vec<_> =
         (0..schedule.users.len() as UserIndex).filter(|&user| layout.is_local_user(user)).collect();
     let (identities, contacts) = (BTreeMap::new(), BTreeMap::new());
@@ -191,6 +191,7 @@ impl Population<'_> {
             seed: scenario.seed,
             link: LinkProfile::get(scenario, device.link_class),
             namespace,
+            relay_addresses: self.relay_addresses.to_vec(),
             clock_offset_s: device.clock_offset_s,
             low_power: scenario.low_power,
             initial_groups: (schedule.list_memberships(index).iter())

@@ -16,7 +16,7 @@ use super::relay_steps::{DirectoryChange, Step, plan_steps};
 use crate::clock::{Micros, RunClock};
 use crate::node::{NetworkAccess, Node, ServerAddress, Servers, UsageMeter};
 use crate::relay::{ProxyPlan, Relay, RelayBundle, get_loopback_ip, publish_directory};
-use crate::report::{Measurements, Promise};
+use crate::report::{Measurements, Promise, RelayUsage};
 use crate::scenario::Scenario;
 use crate::worker::{Role, WorkerOptions};
 
@@ -75,6 +75,9 @@ impl RelayHost {
             let worker = WorkerOptions { role: Role::Relay, core_count, core_set, namespace };
             let PlannedRelay { bundle, directories, .. } = files.relays[index].clone();
             let mut relay = Relay::install(bundle, &directory, proxy, worker)?;
+            if namespace.is_none() && !needs_proxy(scenario) {
+                relay.set_metrics_address((get_loopback_ip(), addresses[index].second_port).into());
+            }
             if index < scenario.relays.count {
                 relay.start().await?;
             }
@@ -113,6 +116,7 @@ impl Servers for RelayHost {
         clock.sleep_until(0).await;
         for hosted in &mut self.relays {
             hosted.relay.get_process().inspect(|process| hosted.meter.start(process));
+            hosted.relay.reset_metrics();
         }
         for &(time, index, step) in &self.steps {
             if let Some(hosted) = self.relays.iter_mut().find(|hosted| hosted.index == index) {
@@ -130,7 +134,9 @@ impl Servers for RelayHost {
                 measurements.add_violation(Promise::Integrity, || error.to_string());
             }
             hosted.relay.get_process().inspect(|process| hosted.meter.stop(process));
-            measurements.relays.push(hosted.meter.to_relay_usage(hosted.index));
+            let (usage, metrics) =
+                (hosted.meter.to_relay_usage(hosted.index), hosted.relay.read_metrics());
+            measurements.relays.push(RelayUsage { metrics, ..usage });
         }
         measurements
     }

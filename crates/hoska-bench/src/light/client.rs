@@ -216,7 +216,7 @@ impl Client {
         measurements.totals.delivery_count += self.latencies.len() as u64;
         if schedule.scenario.traffic.in_flight_per_sender.is_none() {
             for &(time, latency) in &self.latencies {
-                measurements.get_window(schedule.get_window(time)).latency.record(latency);
+                measurements.record_latency(schedule, time, Some(latency));
             }
         }
         self.latencies.clear();
@@ -253,7 +253,7 @@ impl Client {
             report(Promise::Saved, send, "was saved and not delivered");
         }
         for send in missing.map(|send| schedule.get_send(send)).filter(|it| it.device != device) {
-            measurements.get_window(schedule.get_window(send.time)).latency.record_infinite();
+            measurements.record_latency(schedule, send.time, None);
         }
     }
 }

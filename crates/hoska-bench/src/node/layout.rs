@@ -48,7 +48,7 @@ pub struct Layout {
 pub struct ServerAddress {
     pub host: String,
     pub listen_address: SocketAddr,
-    /// Where a relay listens behind its proxy, or where a NATS server accepts routes.
+    /// Where a relay listens behind its proxy or serves metrics, or a NATS server accepts routes.
     pub second_port: u16,
 }
 
@@ -152,6 +152,12 @@ impl Layout {
         let mut addresses = hub.exchange(local).await?;
         addresses.sort_by_key(|(relay, _)| *relay);
         Ok(addresses.into_iter().map(|(_, address)| address).collect())
+    }
+
+    /// Returns this node's UDP address and its host name, in a run on several machines.
+    pub fn get_echo_address(&self) -> Option<(SocketAddr, &str)> {
+        let port = self.port.wrapping_add(self.index as u16);
+        self.hosts.as_ref().map(|(_, host)| ((self.get_listen_ip(), port).into(), host.as_str()))
     }
 
     fn get_listen_ip(&self) -> Ipv4Addr {

@@ -1,6 +1,8 @@
 //! One machine of a run: its share of the work, its link to the others, and what it hosts.
 
 mod access;
+mod counters;
+mod echo;
 pub mod hub;
 mod layout;
 mod monitor;
@@ -12,6 +14,8 @@ use std::sync::Arc;
 use anyhow::Result;
 
 pub use access::NetworkAccess;
+pub use counters::PhaseLog;
+pub use echo::Echo;
 pub use layout::{Layout, Placement, ServerAddress};
 pub use monitor::{Monitor, UsageMeter};
 pub use progress::Tracker;
@@ -31,6 +35,7 @@ pub struct Node<'a> {
     pub hub: Hub,
     /// Set if the scenario emulates packets.
     pub packets: Option<PacketNetwork>,
+    pub phase_log: PhaseLog,
 }
 
 /// The relays or NATS servers of a node, once they are ready.

@@ -1,6 +1,7 @@
 //! Relay processes, and the networks that they belong to.
 
 pub mod connection;
+mod metrics;
 mod proxy;
 mod tamper;
 
@@ -16,6 +17,7 @@ use hoska_wire::{Network, RelayEntry, RelayId};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
+use metrics::Metrics;
 pub use proxy::ProxyPlan;
 
 use crate::channel::{read_message, write_message};
@@ -50,6 +52,8 @@ pub struct Relay {
     worker: WorkerOptions,
     log_file: PathBuf,
     running: Option<(Process, UnixStream)>,
+    /// The values of the running process's counters at the start of the run.
+    initial_metrics: Metrics,
 }
 
 /// Runs a relay process until its parent exits.
@@ -139,7 +143,7 @@ impl Relay {
         files::write_json(&config.directory_file, &bundle.network.directory)?;
         std::fs::write(&config.key_file, &bundle.key_file_contents)?;
         let (plan, log_file) = (RelayPlan { config, proxy }, directory.join("log"));
-        Ok(Self { bundle, plan, worker, log_file, running: None })
+        Ok(Self { bundle, plan, worker, log_file, running: None, initial_metrics: Metrics::new() })
     }
 
     pub fn get_data_directory(&self) -> &Path {
@@ -152,6 +156,7 @@ impl Relay {
     }
 
     pub async fn start(&mut self) -> Result<()> {
+        self.initial_metrics.clear();
         self.running = Some(self.worker.spawn(&self.plan, &self.log_file).await?);
         Ok(())
     }

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClassMeasurements, Histogram};
-use crate::schedule::GroupIndex;
+use super::stages::StageSamples;
+use super::{ClassMeasurements, Histogram, NodeUsage, RelayUsage, ThreadTimes, add_thread_times};
+use crate::clock::Micros;
+use crate::schedule::{GroupIndex, Schedule};
 
 const MAX_EXAMPLE_COUNT: usize = 5;
 const MAX_OUTLIER_COUNT: usize = 20;
@@ -63,6 +65,9 @@ pub enum MissingCause {
 pub struct Measurements {
     /// By the index of the window.
     pub windows: BTreeMap<usize, Window>,
+    /// The part of the windows' latencies that no start or end of a timeline entry affects.
+    pub steady_latency: Histogram,
+    pub stages: StageSamples,
     pub totals: Totals,
     pub violations: BTreeMap<Promise, Findings>,
     /// Every delivery that did not happen, whether or not that violates a promise.
@@ -87,6 +92,10 @@ pub struct Measurements {
     /// The most key events that one device applied during the run.
     pub key_event_counts: BTreeMap<GroupIndex, u64>,
     pub device_pss_bytes: Histogram,
+    pub device_threads: BTreeMap<String, ThreadTimes>,
+    pub join_durations: Histogram,
+    /// The network's own round trips between nodes.
+    pub round_trips: Histogram,
     pub relays: Vec<RelayUsage>,
     pub nodes: Vec<NodeUsage>,
 }
@@ -99,6 +108,12 @@ pub struct Window {
     pub saved_count: u64,
     /// The sends whose first refusal came in the window.
     pub refused_count: u64,
+    /// The saved sends of the window that are labelled `sealed_unsynced`.
+    pub sealed_unsynced_count: u64,
+    /// The connections of devices that were open at the end of the window.
+    pub connection_count: u64,
+    /// The connections that were established in the window.
+    pub dial_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -139,33 +154,22 @@ pub struct CatchUps {
     pub samples: Vec<(f64, f64)>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RelayUsage {
-    pub index: usize,
-    pub cpu_seconds: f64,
-    pub peak_rss_bytes: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeUsage {
-    pub index: usize,
-    pub core_count: usize,
-    pub device_count: usize,
-    /// The share of the time in which the machine's cores were busy, whichever process used them.
-    pub cpu_utilization: f64,
-    /// The duration of a small write and fsync beside the stores.
-    pub fsync_p99_ms: f64,
-    pub fsync_max_ms: f64,
-    /// A bound on the error of this node's clock relative to node 0, drift included.
-    pub clock_error_ms: f64,
-    /// The send-to-apply latency of the node's own devices.
-    pub latency_p50_ms: f64,
-    pub latency_p99_ms: f64,
-}
-
 impl Measurements {
     pub fn get_window(&mut self, index: usize) -> &mut Window {
         self.windows.entry(index).or_default()
+    }
+
+    /// Records the send-to-apply latency of a message that was scheduled at `send_time`.
+    pub fn record_latency(
+        &mut self,
+        schedule: &Schedule,
+        send_time: Micros,
+        latency: Option<Micros>,
+    ) {
+        self.get_window(schedule.get_window(send_time)).latency.record_optional(latency);
+        if schedule.scenario.is_steady(send_time) {
+            self.steady_latency.record_optional(latency);
+        }
     }
 
     /// Returns the latencies of all windows.
@@ -194,7 +198,15 @@ impl Measurements {
             merged.latency.merge(&window.latency);
             merged.saved_count += window.saved_count;
             merged.refused_count += window.refused_count;
+            merged.sealed_unsynced_count += window.sealed_unsynced_count;
+            merged.connection_count += window.connection_count;
+            merged.dial_count += window.dial_count;
         }
+        self.steady_latency.merge(&other.steady_latency);
+        self.stages.merge(other.stages);
+        add_thread_times(&mut self.device_threads, &other.device_threads);
+        self.join_durations.merge(&other.join_durations);
+        self.round_trips.merge(&other.round_trips);
         self.totals.add(other.totals);
         for (promise, findings) in other.violations {
             self.violations.entry(promise).or_default().merge(findings);

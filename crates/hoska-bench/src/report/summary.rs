@@ -6,6 +6,7 @@ use serde::{Serialize, Serializer};
 
 use super::links::LinkFigures;
 use super::measurements::{Findings, Totals};
+use super::stages::{StageFigures, StagedDelivery};
 use super::{Histogram, Measurements, MissingCause, NodeUsage, Promise, RelayUsage};
 use crate::clock::to_seconds;
 use crate::scenario::{ClientMode, Scenario};
@@ -30,8 +31,21 @@ pub struct Report {
     /// The ways in which the load generator or the machines may have limited the run.
     pub bottlenecks: Vec<String>,
     pub latency_ms: Quantiles,
+    /// Without the messages around each start and end of a timeline entry.
+    pub steady_latency_ms: Quantiles,
     #[serde(serialize_with = "serialize_figure")]
     pub worst_window_p99_ms: f64,
+    pub stages: StageFigures,
+    pub steady_stages: StageFigures,
+    #[serde(skip)]
+    pub(super) deliveries: Vec<StagedDelivery>,
+    /// From sealing until the sender is told, up to a quarter or 10 ms too high.
+    pub save_delay_ms: Quantiles,
+    pub idle_sender_share: f64,
+    pub sealed_unsynced_count: u64,
+    pub join_duration_s: Quantiles,
+    /// The network's own, between nodes.
+    pub round_trip_ms: Quantiles,
     /// Scheduled in an open loop, and saved in a closed one.
     pub messages_per_second: f64,
     pub deliveries_per_second: f64,
@@ -61,6 +75,8 @@ pub struct Quantiles {
     pub missing_count: u64,
     #[serde(serialize_with = "serialize_figure")]
     pub p50: f64,
+    #[serde(serialize_with = "serialize_figure")]
+    pub p90: f64,
     #[serde(serialize_with = "serialize_figure")]
     pub p99: f64,
     #[serde(serialize_with = "serialize_figure")]
@@ -95,15 +111,22 @@ pub struct WindowFigures {
     pub latency_ms: Quantiles,
     pub saved_per_second: f64,
     pub refused_per_second: f64,
+    pub sealed_unsynced_count: u64,
+    /// At the end of the window.
+    pub connections_per_device: f64,
+    pub dials_per_second: f64,
+    pub stages: StageFigures,
 }
 
 impl Quantiles {
     pub(super) fn new(histogram: &Histogram, unit: f64) -> Self {
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| histogram.get_quantile(share) / unit);
+        let [p50, p90, p99, max] =
+            [0.5, 0.9, 0.99, 1.0].map(|share| histogram.get_quantile(share) / unit);
         Self {
             count: histogram.get_count(),
             missing_count: histogram.get_infinite_count(),
             p50,
+            p90,
             p99,
             max,
         }
@@ -121,7 +144,8 @@ impl Report {
             measurements.add_violation(Promise::Integrity, describe);
         }
         measurements.relays.sort_by_key(|relay| relay.index);
-        let windows = summarize_windows(&scenario, &measurements);
+        let deliveries = measurements.stages.join(schedule);
+        let windows = summarize_windows(schedule, &measurements, &deliveries);
         let (message_count, duration_s) = match scenario.traffic.in_flight_per_sender {
             Some(_) => {
                 let saved_count = measurements.windows.values().map(|it| it.saved_count).sum();
@@ -140,6 +164,15 @@ impl Report {
             is_clean: measurements.violations.is_empty(),
             bottlenecks: find_bottlenecks(&measurements.nodes, node_count, send_lag_ms),
             latency_ms: Quantiles::new(&measurements.sum_latencies(), 1e3),
+            steady_latency_ms: Quantiles::new(&measurements.steady_latency, 1e3),
+            stages: StageFigures::new(&deliveries, |_| true),
+            steady_stages: StageFigures::new(&deliveries, |time| scenario.is_steady(time)),
+            deliveries,
+            save_delay_ms: Quantiles::new(&measurements.stages.collect_save_delays(), 1e3),
+            idle_sender_share: schedule.compute_idle_share(),
+            sealed_unsynced_count: windows.iter().map(|it| it.sealed_unsynced_count).sum(),
+            join_duration_s: Quantiles::new(&measurements.join_durations, 1e6),
+            round_trip_ms: Quantiles::new(&measurements.round_trips, 1e3),
             worst_window_p99_ms: windows
                 .iter()
                 .map(|it| it.latency_ms.p99)
@@ -169,7 +202,12 @@ impl Report {
     }
 }
 
-fn summarize_windows(scenario: &Scenario, measurements: &Measurements) -> Vec<WindowFigures> {
+fn summarize_windows(
+    schedule: &Schedule,
+    measurements: &Measurements,
+    deliveries: &[StagedDelivery],
+) -> Vec<WindowFigures> {
+    let scenario = &schedule.scenario;
     let summarize = |index| {
         let window = measurements.windows.get(&index).cloned().unwrap_or_default();
         let start_s = index as f64 * scenario.window_s;
@@ -179,6 +217,10 @@ fn summarize_windows(scenario: &Scenario, measurements: &Measurements) -> Vec<Wi
             latency_ms: Quantiles::new(&window.latency, 1e3),
             saved_per_second: window.saved_count as f64 / length_s,
             refused_per_second: window.refused_count as f64 / length_s,
+            sealed_unsynced_count: window.sealed_unsynced_count,
+            connections_per_device: window.connection_count as f64 / schedule.devices.len() as f64,
+            dials_per_second: window.dial_count as f64 / length_s,
+            stages: StageFigures::new(deliveries, |time| schedule.get_window(time) == index),
         }
     };
     (0..scenario.get_window_count()).map(summarize).collect()

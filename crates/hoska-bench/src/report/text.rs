@@ -32,6 +32,7 @@ impl Report {
             let details =
                 format!("worst window p99 {worst:.1} ms; {missing_count} of {count} missing");
             rows.push(("send-to-apply", format!("{latency}; {details}")));
+            self.add_stage_rows(&mut rows);
         }
         let peak_rss = self.relays.iter().map(|relay| relay.peak_rss_bytes).max().unwrap_or(0);
         rows.push((
@@ -43,6 +44,7 @@ impl Report {
                 self.refused_count
             ),
         ));
+        self.add_usage_rows(&mut rows);
         self.add_device_rows(&mut rows);
         self.add_link_rows(&mut rows);
         let missing = self.missing.iter();
@@ -112,7 +114,7 @@ impl Report {
 }
 
 impl Quantiles {
-    fn format(&self, unit: &str) -> String {
+    pub(super) fn format(&self, unit: &str) -> String {
         let Self { p50, p99, max, .. } = self;
         format!("p50 {p50:.1} {unit}, p99 {p99:.1} {unit}, max {max:.1} {unit}")
     }

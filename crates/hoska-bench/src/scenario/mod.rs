@@ -12,7 +12,7 @@ pub use links::{Direction, LinkClass, Packets};
 pub use load::Overrides;
 pub use timeline::{Action, TimelineEntry};
 
-use crate::clock::{Micros, to_micros};
+use crate::clock::{Micros, SECOND, to_micros};
 
 /// Everything that determines a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +125,9 @@ pub struct Traffic {
     /// The Zipf exponent among the members of a group.
     #[serde(default)]
     pub sender_skew: f64,
+    /// While the share of the messages from idle devices is below this, an idle member device sends.
+    #[serde(default)]
+    pub idle_sender_share: f64,
     #[serde(default)]
     pub recent_reply_share: f64,
     #[serde(default)]
@@ -214,6 +217,13 @@ impl Scenario {
     /// Returns the latest time at which a run stops waiting for deliveries.
     pub fn get_drain_end(&self) -> Micros {
         to_micros(self.duration_s + self.drain_s)
+    }
+
+    /// Returns false from 1 s before until 10 s after each start and end of a timeline entry.
+    pub fn is_steady(&self, time: Micros) -> bool {
+        let intervals = self.timeline.iter().map(TimelineEntry::get_interval);
+        let mut changes = intervals.flat_map(|interval| [interval.start, interval.end]);
+        !changes.any(|change| (-SECOND..10 * SECOND).contains(&time.saturating_sub(change)))
     }
 
     /// Returns the number of windows in the report's time series.

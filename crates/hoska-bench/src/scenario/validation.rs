@@ -94,6 +94,7 @@ impl Scenario {
         }
         check_range("traffic.group_skew", traffic.group_skew, 0.0..=10.0)?;
         check_range("traffic.sender_skew", traffic.sender_skew, 0.0..=10.0)?;
+        check_range("traffic.idle_sender_share", traffic.idle_sender_share, 0.0..=1.0)?;
         check_range("traffic.recent_reply_share", traffic.recent_reply_share, 0.0..=1.0)?;
         let remaining_share = 1.0 - traffic.recent_reply_share;
         check_range("traffic.old_reply_share", traffic.old_reply_share, 0.0..=remaining_share)?;

@@ -272,6 +272,14 @@ mod tests {
     }
 
     #[test]
+    fn idle_senders_have_their_share_of_the_messages() {
+        let busy = ["traffic.messages_per_second=1", "traffic.sender_skew=4", "groups.0.count=1"];
+        assert!(derive_schedule(&busy).compute_idle_share() < 0.2);
+        let schedule = derive_schedule(&[&busy[..], &["traffic.idle_sender_share=0.25"]].concat());
+        assert!((0.24..0.3).contains(&schedule.compute_idle_share()));
+    }
+
+    #[test]
     fn only_current_members_send() {
         let schedule = derive_schedule(&["churn.member_changes_per_second=0.3"]);
         assert!(schedule.changes.len() > 5);

@@ -14,6 +14,40 @@ use crate::scenario::{Action, Scenario, Traffic};
 const RATE_STEP: Micros = SECOND / 10;
 /// A new member or device starts sending this long after the change that admits it.
 const JOIN_DELAY: Micros = 10 * SECOND;
+/// A device is idle if it has sent nothing for this long.
+const IDLE_TIME: Micros = 30 * SECOND;
+
+/// Follows which devices are idle, through sends in the order of their times.
+struct IdleDevices {
+    /// By the index of the device.
+    last_send_times: Vec<Micros>,
+    idle_send_count: u64,
+    send_count: u64,
+}
+
+impl IdleDevices {
+    fn new(device_count: usize) -> Self {
+        Self {
+            last_send_times: vec![HISTORY_TIME; device_count],
+            idle_send_count: 0,
+            send_count: 0,
+        }
+    }
+
+    fn is_idle(&self, device: DeviceIndex, time: Micros) -> bool {
+        time - self.last_send_times[device as usize] >= IDLE_TIME
+    }
+
+    fn record_send(&mut self, device: DeviceIndex, time: Micros) {
+        self.idle_send_count += u64::from(self.is_idle(device, time));
+        self.send_count += u64::from(time >= 0);
+        self.last_send_times[device as usize] = time;
+    }
+
+    fn get_idle_share(&self) -> f64 {
+        self.idle_send_count as f64 / self.send_count.max(1) as f64
+    }
+}
 
 impl Schedule {
     pub(super) fn generate_sends(&mut self) {
@@ -27,7 +61,7 @@ impl Schedule {
         let history_absence = (scenario.history.as_ref()).and_then(|history| {
             (history.only_drafts || history.omit_drafts).then_some(history.only_drafts)
         });
-        let mut sends = Vec::new();
+        let (mut sends, mut idle) = (Vec::new(), IdleDevices::new(self.devices.len()));
         for time in draw_send_times(scenario, rng) {
             let group = match &traffic.hot_group {
                 Some(hot) if rng.random_bool(hot.share) => {
@@ -54,6 +88,13 @@ impl Schedule {
                     break device;
                 }
             };
+            let needs_idle_sender = idle.get_idle_share() < traffic.idle_sender_share
+                && time >= 0
+                && !idle.is_idle(device, time);
+            let idle_device =
+                needs_idle_sender.then(|| self.draw_idle_device(rng, &idle, group, time));
+            let device = idle_device.flatten().unwrap_or(device);
+            idle.record_send(device, time);
             let text_length = draw_text_length(traffic, rng);
             let reply = match rng.random::<f64>() - traffic.recent_reply_share {
                 ..0.0 => Some(Reply::Recent),
@@ -68,6 +109,27 @@ impl Schedule {
             self.groups[send.group as usize].sends.push(index as SendIndex);
         }
         self.sends = sends;
+    }
+
+    /// Returns the share of the run's messages whose senders are idle.
+    pub fn compute_idle_share(&self) -> f64 {
+        let mut idle = IdleDevices::new(self.devices.len());
+        self.sends.iter().for_each(|send| idle.record_send(send.device, send.time));
+        idle.get_idle_share()
+    }
+
+    fn draw_idle_device(
+        &self,
+        rng: &mut StdRng,
+        idle: &IdleDevices,
+        group: GroupIndex,
+        time: Micros,
+    ) -> Option<DeviceIndex> {
+        let members = &self.get_group(group).members;
+        let (earlier, later) = members.split_at(rng.random_range(0..members.len()));
+        let mut devices =
+            later.iter().chain(earlier).flat_map(|&user| self.get_user(user).devices.clone());
+        devices.find(|&device| idle.is_idle(device, time) && self.can_send(device, group, time))
     }
 
     fn iter_timeline_sends(&self) -> impl Iterator<Item = Send> {

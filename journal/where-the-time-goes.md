@@ -1,0 +1,7 @@
+# Where the time goes
+
+## The question for many machines
+
+The fleet last ran before replica sets, quorums and the round before a seal. One machine cannot show how those behave with
+110,000 devices and dozens of relays: which stage of a message takes the time, what grows with the number of relays, and what a
+silent relay and a lost zone cost at that size. A pilot with a tenth of the devices checks the sizing first.
