@@ -58,7 +58,7 @@ pub struct Limits {
     pub max_stored_bytes: Option<u64>,
     /// The relay refuses new events while its file system has less free space than this.
     pub min_free_bytes: u64,
-    /// The longest time for which a busy relay delays a delivery to share a write with later ones.
+    /// The longest time for which a relay under pressure delays a delivery to share a write.
     pub max_coalescing_delay_ms: u32,
 }
 

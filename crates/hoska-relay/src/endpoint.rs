@@ -6,6 +6,7 @@ use hoska_wire::query::Answer;
 use hoska_wire::signature::PublicKey;
 
 use crate::message::Message;
+use crate::pressure::Pressure;
 
 /// Monotonic time since an arbitrary origin. The relay never reads a wall clock.
 pub type Time = Duration;
@@ -92,9 +93,12 @@ pub(crate) trait Endpoint {
     fn get_deadline(&self) -> Time;
 
     /// Returns true if deferrable input may wait until that deadline.
-    fn can_defer_input(&self) -> bool {
+    fn can_defer_input(&self, _now: Time) -> bool {
         false
     }
+
+    /// Sets how far writes are delayed, so that frames share them. Without a call, none is.
+    fn set_pressure(&mut self, pressure: Pressure);
 
     /// Returns a connection that should be written now. This includes a blocked connection that
     /// the endpoint has closed.

@@ -28,6 +28,7 @@ mod metrics;
 mod partition_set;
 mod peers;
 pub mod ports;
+mod pressure;
 mod protocol;
 pub mod provision;
 mod rate_limit;

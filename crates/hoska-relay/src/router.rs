@@ -12,6 +12,7 @@ use crate::endpoint::{
 };
 use crate::message::{Message, Peer, PeerRequest, ReplicaInput, RouterInput, ShardInput};
 use crate::peers::{PeerEvent, Peers, Received};
+use crate::pressure::Pressure;
 use crate::protocol::{PeerFrame, Transfer};
 use crate::replication::ReplicaServer;
 use crate::topology::Topology;
@@ -311,6 +312,10 @@ impl Endpoint for Router {
         now: Time,
     ) {
         self.io.peers.take_paced_output(connection, traffic, buffer, max_length, now);
+    }
+
+    fn set_pressure(&mut self, pressure: Pressure) {
+        self.io.peers.set_pressure(pressure);
     }
 
     fn set_uplink_delays(&mut self, delays: UplinkDelays) {

@@ -108,7 +108,7 @@ impl Shard {
         session.outbox.restart_front_coding();
         if !session.outbox.is_empty() {
             // A standby that becomes active needs its announcements now.
-            self.scheduler.write_now(connection, &mut session.write_state, now);
+            self.scheduler.write_now(connection, &mut session.schedule, now);
         }
         let (mut new_topics, mut replaced_topics) = (Vec::new(), Vec::new());
         let (mut changed_handles, mut result) = (BTreeSet::new(), Ok(()));
@@ -227,7 +227,7 @@ impl Shard {
                 subscriber.generation = None;
                 let frame = SharedFrame::encode_announcement(vec![short_id]);
                 session.outbox.push_live(subscriber.handle, &frame, now);
-                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+                self.scheduler.write_soon(subscriber.connection, &mut session.schedule, now);
                 continue;
             }
             let generation = session.outbox.generation();
@@ -252,13 +252,9 @@ impl Shard {
             });
             session.outbox.push_frame(subscriber.handle, frame, is_overtaking, now);
             if is_urgent || session.outbox.live_length() >= COALESCING_LENGTH {
-                self.scheduler.write_now(subscriber.connection, &mut session.write_state, now);
+                self.scheduler.write_now(subscriber.connection, &mut session.schedule, now);
             } else {
-                self.scheduler.write_soon(
-                    subscriber.connection,
-                    &mut session.write_state,
-                    arrived_at,
-                );
+                self.scheduler.write_soon(subscriber.connection, &mut session.schedule, arrived_at);
             }
         }
         if !is_long {
@@ -283,7 +279,7 @@ impl Shard {
         for subscriber in state.recipients.iter().chain(auditors) {
             if let Some(session) = self.sessions.get_mut(subscriber.connection) {
                 session.outbox.push_live(subscriber.handle, &frame, now);
-                self.scheduler.write_soon(subscriber.connection, &mut session.write_state, now);
+                self.scheduler.write_soon(subscriber.connection, &mut session.schedule, now);
             }
         }
     }
@@ -311,7 +307,7 @@ impl Shard {
                 let frame = SharedFrame::encode_checkpoint(versions.to_vec());
                 session.outbox.push_live(handle, &frame, now);
             }
-            self.scheduler.write_soon(connection, &mut session.write_state, now);
+            self.scheduler.write_soon(connection, &mut session.schedule, now);
         }
     }
 

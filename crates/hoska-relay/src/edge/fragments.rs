@@ -99,7 +99,7 @@ impl Shard {
         let fragment = self.context.fragments.get_download(manifest, offset, length);
         let length = session.outbox.push_answer(&RelayFrame::Fragment(fragment));
         self.query_memory.add(session.get_requester(), length);
-        self.scheduler.write_now(connection, &mut session.write_state, now);
+        self.scheduler.write_now(connection, &mut session.schedule, now);
     }
 
     /// Replaces a page that consists of one long envelope with an offer of it. `query_cost` is the

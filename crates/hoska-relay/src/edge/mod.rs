@@ -37,6 +37,7 @@ use crate::endpoint::{
     UplinkDelays,
 };
 use crate::message::{Message, RouterInput, ShardInput};
+use crate::pressure::Pressure;
 use crate::recent_map::RecentMap;
 use crate::shares::Shares;
 use crate::topology::Topology;
@@ -73,8 +74,6 @@ pub(crate) struct Shard {
     live_delay: Option<Duration>,
     last_tick: Time,
     tick_count: u64,
-    /// The relay's delivery counter at the last tick.
-    last_delivery_count: u64,
     /// Writes since the last tick. Threads would contend if each updated the shared counter.
     write_count: u64,
     is_shutting_down: bool,
@@ -101,7 +100,6 @@ impl Shard {
             live_delay: None,
             last_tick: now,
             tick_count: 0,
-            last_delivery_count: 0,
             write_count: 0,
             is_shutting_down: false,
             messages: Vec::new(),
@@ -219,11 +217,8 @@ impl Endpoint for Shard {
         if now < self.last_tick + TICK_INTERVAL {
             return;
         }
-        let metrics = &self.context.metrics;
-        metrics.device_writes.inc_by(std::mem::take(&mut self.write_count));
-        let delivery_count = metrics.deliveries.get();
-        self.scheduler.adapt_delay(delivery_count - self.last_delivery_count, now - self.last_tick);
-        (self.last_tick, self.last_delivery_count) = (now, delivery_count);
+        self.context.metrics.device_writes.inc_by(std::mem::take(&mut self.write_count));
+        self.last_tick = now;
         self.tick_count += 1;
         self.queue_announcements(now);
         self.publishers.remove_expired(PUBLISHER_RETENTION, now);
@@ -239,16 +234,22 @@ impl Endpoint for Shard {
         self.scheduler.get_deadline().min(self.last_tick + TICK_INTERVAL)
     }
 
-    fn can_defer_input(&self) -> bool {
-        self.scheduler.is_coalescing()
+    fn can_defer_input(&self, now: Time) -> bool {
+        self.scheduler.can_defer_deliveries(now)
+    }
+
+    fn set_pressure(&mut self, pressure: Pressure) {
+        self.scheduler.set_pressure(pressure);
     }
 
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey> {
         loop {
             let (connection, expected_state) = self.scheduler.pop_due(now)?;
             let session = self.sessions.get_mut(connection);
-            if let Some(session) = session.filter(|session| session.write_state == expected_state) {
-                session.write_state = WriteState::Due(now);
+            if let Some(session) =
+                session.filter(|session| session.schedule.state == expected_state)
+            {
+                session.schedule.state = WriteState::Due(now);
                 return Some(connection);
             }
         }

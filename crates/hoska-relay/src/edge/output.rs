@@ -40,7 +40,7 @@ impl Shard {
             }
         }
         session.outbox.push_timed_response(frame, now);
-        self.scheduler.write_now(connection, &mut session.write_state, now);
+        self.scheduler.write_now(connection, &mut session.schedule, now);
     }
 
     /// Makes `refusal` the last frame of a connection.
@@ -58,8 +58,8 @@ impl Shard {
         session.outbox.push_response(&RelayFrame::Close(refusal));
         session.phase = Phase::Closing;
         // A blocked connection is due already, but has left the queue.
-        session.write_state = WriteState::Idle;
-        self.scheduler.write_now(connection, &mut session.write_state, now);
+        session.schedule.state = WriteState::Idle;
+        self.scheduler.write_now(connection, &mut session.schedule, now);
     }
 
     /// While live traffic is paced, only an expedited response causes a write. Otherwise each
@@ -85,7 +85,7 @@ impl Shard {
             return OutputState::Closed;
         };
         let is_drained = is_paced || session.outbox.is_empty();
-        session.write_state = if is_drained { WriteState::Idle } else { WriteState::Due(now) };
+        session.schedule.state = if is_drained { WriteState::Idle } else { WriteState::Due(now) };
         if is_drained { OutputState::Drained } else { OutputState::More }
     }
 

@@ -105,7 +105,7 @@ impl Shard {
         if let RelayFrame::Answer { .. } | RelayFrame::OfferAnswer { .. } = frame {
             let length = session.outbox.push_answer(&frame);
             self.query_memory.add(session.get_requester(), length);
-            self.scheduler.write_now(connection, &mut session.write_state, now);
+            self.scheduler.write_now(connection, &mut session.schedule, now);
         } else {
             self.page_queue.is_replica_congested |=
                 matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });

@@ -247,7 +247,7 @@ impl Shard {
         {
             // Only the second receipt makes an event saved, so the others can share a write.
             session.outbox.push_timed_response(frame, now);
-            return self.scheduler.write_soon(connection, &mut session.write_state, now);
+            return self.scheduler.write_soon(connection, &mut session.schedule, now);
         }
         self.send_response(connection, frame, now);
     }

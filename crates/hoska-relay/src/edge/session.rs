@@ -11,7 +11,7 @@ use hoska_wire::signature::PublicKey;
 
 use super::outbox::Outbox;
 use super::quota::{SharedQuota, check_delay};
-use super::scheduler::WriteState;
+use super::scheduler::{WriteSchedule, WriteState};
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
@@ -33,7 +33,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// One device connection. Fan-out reads only this part, so the rest is behind a pointer.
 pub(super) struct Session {
     pub outbox: Outbox,
-    pub write_state: WriteState,
+    pub schedule: WriteSchedule,
     pub phase: Phase,
     /// While the connection is active, and while it is idle.
     pub heartbeat_intervals: [Duration; 2],
@@ -101,7 +101,7 @@ impl Session {
         });
         Self {
             outbox: Outbox::default(),
-            write_state: WriteState::Idle,
+            schedule: WriteSchedule::default(),
             phase: Phase::AwaitingHello,
             heartbeat_intervals: [MAX_HEARTBEAT_INTERVAL; 2],
             heartbeat_count: 0,
@@ -131,7 +131,7 @@ impl Shard {
         for (connection, session) in self.sessions.iter_mut() {
             let is_announce_turn =
                 (self.tick_count + u64::from(connection.index)).is_multiple_of(2 * ANNOUNCE_TICKS);
-            match (session.phase, session.write_state) {
+            match (session.phase, session.schedule.state) {
                 (Phase::Closing, _) => {}
                 _ if self.is_shutting_down && session.requests.publish_cost == 0 => {
                     closing.push((connection, UNAVAILABLE));
@@ -142,8 +142,8 @@ impl Shard {
                 (_, WriteState::Due(since)) if now > since + WRITE_TIMEOUT => {
                     closing.push((connection, OVERLOADED));
                 }
-                (Phase::Authorized, WriteState::Coalescing(_)) if self.live_delay.is_none() => {}
-                (Phase::Authorized, WriteState::Idle | WriteState::Coalescing(_)) => {
+                (Phase::Authorized, WriteState::Scheduled(_)) if self.live_delay.is_none() => {}
+                (Phase::Authorized, WriteState::Idle | WriteState::Scheduled(_)) => {
                     let interval = session.heartbeat_intervals[usize::from(session.is_idle())];
                     let is_silent = now + TICK_INTERVAL > session.last_write + interval;
                     if is_silent && (session.outbox.is_empty() || self.live_delay.is_some()) {
@@ -156,7 +156,7 @@ impl Shard {
                             > session.last_sweep_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
                     if is_silent || ((is_announce_turn || is_quiet) && !session.outbox.is_empty()) {
                         session.last_sweep_write = now;
-                        self.scheduler.write_now(connection, &mut session.write_state, now);
+                        self.scheduler.write_now(connection, &mut session.schedule, now);
                     }
                 }
                 _ => {}

@@ -23,11 +23,9 @@ pub(super) const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 /// longer, because two relays that dial each other at once may both have to dial again.
 const REINTRODUCTION_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// Pushes share one write to each link per interval. An edge uses the first of three copies, so a
-/// busy relay delays events by about a quarter of this, and an idle one not at all.
-const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(4);
-/// With more than 16 links the interval grows instead of the number of writes, up to the maximum.
-const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(250);
+/// Pushes share one write to each link per interval. At half utilization, each write adds this much
+/// to the interval, which limits them to about a tenth of the thread's time.
+const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(100);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this much silence, queries prefer another replica.
 pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -425,8 +423,8 @@ impl Peers {
                 write_count += 1;
             }
         }
-        let interval = PUSH_INTERVAL_PER_WRITE * write_count;
-        self.next_push = now + interval.clamp(MIN_PUSH_INTERVAL, MAX_PUSH_INTERVAL);
+        let interval = self.pressure.scale_interval(PUSH_INTERVAL_PER_WRITE * write_count);
+        self.next_push = now + interval.min(MAX_PUSH_INTERVAL);
     }
 
     pub(super) fn maintain_links(&mut self, now: Time) {

@@ -19,6 +19,7 @@ pub(crate) use self::link_output::MAX_BACKLOG_LENGTH;
 use crate::context::Context;
 use crate::endpoint::{ConnectionKey, ConnectionTable, OutputState, Time, Traffic};
 use crate::message::Peer;
+use crate::pressure::Pressure;
 use crate::protocol::{PeerFrame, ReplicaState};
 use crate::topology::Topology;
 
@@ -39,6 +40,7 @@ pub(crate) struct Peers {
     is_live_paced: bool,
     has_deferred_pushes: bool,
     next_push: Time,
+    pressure: Pressure,
     /// The frames that this relay has sent to itself.
     local_frames: VecDeque<PeerFrame>,
     events: VecDeque<PeerEvent>,
@@ -86,6 +88,7 @@ impl Peers {
             is_live_paced: false,
             has_deferred_pushes: false,
             next_push: now,
+            pressure: Pressure::default(),
             local_frames: VecDeque::new(),
             events: VecDeque::new(),
             state,
@@ -230,6 +233,10 @@ impl Peers {
         if let Some(link) = self.links.get_mut(connection) {
             link.take_frames(traffic, buffer, max_length, now);
         }
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.pressure = pressure;
     }
 
     pub fn set_live_paced(&mut self, is_paced: bool) {

@@ -8,12 +8,13 @@ use std::time::Duration;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use super::dispatch::Dispatcher;
+use super::load_meter::LoadMeter;
 use super::mailbox::PollMailbox;
 use super::pacer::Pacer;
 use super::send_limit::{MAX_LIVE_CHUNK_LENGTH, MAX_UNSENT_LENGTH, MIN_UNSENT_LENGTH, SendLimit};
 use super::stream::TlsStream;
 use super::watchdog::StepTimer;
-use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
+use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time, Traffic};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const READ_LENGTH: usize = 64 << 10;
@@ -52,7 +53,7 @@ pub(super) struct EventLoop<E: Endpoint> {
     deferred_reads: BTreeSet<(Time, ConnectionKey)>,
     read_buffer: Vec<u8>,
     pub write_buffer: Vec<u8>,
-    /// Indexed by [`crate::endpoint::Traffic`].
+    /// Indexed by [`Traffic`].
     pub pacers: [Pacer; 2],
     stop_at: Time,
 }
@@ -94,6 +95,7 @@ impl<E: Endpoint> EventLoop<E> {
 
     pub fn run(mut self, timer: &StepTimer) -> io::Result<()> {
         let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
+        let mut load_meter = LoadMeter::new(self.dispatcher.get_time());
         loop {
             let now = self.dispatcher.get_time();
             if now >= self.stop_at || self.endpoint.is_finished() {
@@ -107,7 +109,7 @@ impl<E: Endpoint> EventLoop<E> {
             let is_idle = deadline > now
                 && self.readable.is_empty()
                 && self.writable.is_empty()
-                && self.mailbox.prepare_to_wait(self.endpoint.can_defer_input());
+                && self.mailbox.prepare_to_wait(self.endpoint.can_defer_input(now));
             let timeout = if is_idle { deadline - now } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
@@ -128,6 +130,9 @@ impl<E: Endpoint> EventLoop<E> {
             self.write_round(now);
             self.advance_pacers(now);
             self.dispatcher.dispatch(self.endpoint.messages());
+            let is_congested = || self.dispatcher.lock_window(Traffic::Live).is_congested();
+            let pressure = load_meter.record_step(now, self.dispatcher.get_time(), is_congested);
+            pressure.inspect(|pressure| self.endpoint.set_pressure(*pressure));
         }
     }
 

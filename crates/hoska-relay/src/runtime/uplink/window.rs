@@ -213,6 +213,11 @@ impl UplinkWindow {
         self.is_enforced(now)
     }
 
+    /// Returns true if the uplink has delayed or dropped packets, and has not been idle since.
+    pub fn is_congested(&self) -> bool {
+        self.last_decrease.is_some()
+    }
+
     fn is_enforced(&self, now: Time) -> bool {
         self.tuning.is_always_enforced || self.last_decrease.is_some() || now < self.burst_end
     }

@@ -1,0 +1,26 @@
+//! How scarce the means for writing to sockets are. See `journal/coalescing-under-pressure.md`.
+
+use std::time::Duration;
+
+/// Bounds the factor of [`Pressure::scale_interval`] to about 1,000.
+const MAX_UTILIZATION: f64 = 0.97;
+
+/// Grows without a threshold from 0 on an idle relay, through 1 at half utilization.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Pressure(f64);
+
+impl Pressure {
+    /// `utilization` is that of the scarcest resource, from 0 to 1.
+    ///
+    /// The ratio of busy to idle time is what queueing delay grows with. Its square keeps
+    /// intervals negligible while most of the resource is unused.
+    pub fn from_utilization(utilization: f64) -> Self {
+        let utilization = utilization.clamp(0.0, MAX_UTILIZATION);
+        Self((utilization / (1.0 - utilization)).powi(2))
+    }
+
+    /// Returns the current length of an interval that has `length` at half utilization.
+    pub fn scale_interval(self, length: Duration) -> Duration {
+        length.mul_f64(self.0)
+    }
+}
