@@ -53,3 +53,7 @@ at peak load. So shards first exchange the missing sends, and then only their ev
 
 `check/` and `repro/history/load` both derive entitlement from the grants in a key's past, and never from the time of the call, so neither mistakes a queued addition for a sealed one.
 The second did report a revocation by a device that an earlier offline reset had excluded. On the same record it had one `revocation` and one `requests` finding before that was fixed and none after, and it still detects its planted leak.
+
+**An admin that an excluded admin has appointed may be refused a restoration.** Seed 3130000031 failed `GapIsRestored`, because the checker demanded one of every admin that had applied the missed messages.
+The protocol counts only an independent restoration, and the refusal names who can make one. The checker now accepts that an admin writes nothing if an exclusion objects to one of its grants or their authorities,
+and goes on to the next admin. That is wider than the protocol's rule, which is per key, so such refusals are counted.

@@ -103,8 +103,18 @@ fn check_restoration(
         {
             continue;
         }
+        let control_count = simulation.records[device].control_events[&topic].len();
         apply_remedy(simulation, Step::RestoreGaps { device, group })?;
         let gaps = list_gaps(simulation, device, topic);
+        // The restoration of an excluded admin's appointee may not be independent. It is then refused.
+        let record = &simulation.records[device];
+        let events = &record.control_events[&topic];
+        if events.len() == control_count
+            && simulation.history.has_objected_grant(record.author.user, events)
+        {
+            summary.count("restorations refused to an admin with an objected grant", 1);
+            continue;
+        }
         ensure!(
             gaps.is_empty(),
             GapIsRestored,

@@ -1,5 +1,6 @@
 //! Which messages of an excluded author are marked `after_removal`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Amendment, LastSeen, Role};
@@ -33,6 +34,21 @@ fn omit_abandoned<'a>(mut cutoffs: Vec<Cutoff<'a>>, void_events: &EventSet) -> V
         cutoffs.retain(|it| it.as_ref().is_none_or(|it| it.is_final || !it.is_void(void_events)));
     }
     cutoffs
+}
+
+/// Lists the `entries` of a cutoff that its author lacked: those to which a message that it had links.
+fn list_gaps(entries: &[&LastSeen], messages: &BTreeMap<Id, (&Event, &Message)>) -> BTreeSet<Id> {
+    let mut entries = entries.to_vec();
+    entries.sort_by_key(|entry| Reverse(entry.sequence));
+    let get_previous = |id: &Id| messages.get(id).and_then(|(_, message)| message.previous);
+    let mut gap_ids = BTreeSet::new();
+    for entry in &entries {
+        if !gap_ids.contains(&entry.id) {
+            let mut ancestors = std::iter::successors(get_previous(&entry.id), get_previous);
+            gap_ids.extend(ancestors.find(|id| entries.iter().any(|entry| entry.id == *id)));
+        }
+    }
+    gap_ids
 }
 
 impl History {
@@ -303,22 +319,19 @@ impl History {
 
         let mut covered_ids = BTreeSet::new();
         let mut pending = Vec::from_iter(tips.iter().map(|tip| tip.id));
-        let mut linked_ids = BTreeSet::new();
         while let Some(id) = pending.pop() {
             let Some((_, message)) = messages.get(&id).filter(|_| covered_ids.insert(id)) else {
                 continue;
             };
             let Some(previous) = message.previous else { continue };
-            linked_ids.insert(previous);
             pending.push(previous);
             if !messages.contains_key(&previous) && tips.iter().all(|tip| tip.id != previous) {
                 limits.push((message.sequence - 1, get_epoch(previous)));
             }
         }
-        // An entry that a covered message links to is a gap, which the cutoff's author lacked too.
-        let missing_tips = tips
-            .iter()
-            .filter(|tip| !messages.contains_key(&tip.id) && !linked_ids.contains(&tip.id));
+        let gap_ids = list_gaps(&tips, messages);
+        let missing_tips =
+            tips.iter().filter(|tip| !messages.contains_key(&tip.id) && !gap_ids.contains(&tip.id));
         limits.extend(missing_tips.map(|tip| (tip.sequence, get_epoch(tip.id))));
 
         let others = messages.values().filter(|(event, message)| {

@@ -75,6 +75,21 @@ impl History {
             .collect()
     }
 
+    /// Returns whether an exclusion, overruled or not, objects to a grant of `user` or to one of the
+    /// authorities behind it.
+    pub fn has_objected_grant(&self, user: Id, events: &EventSet) -> bool {
+        let view = self.evaluate_view(events);
+        let get_authority = |&id: &Id| self.get_control(id).get_authority();
+        let mut chains = view
+            .iter_grants(user)
+            .flat_map(|(id, _)| std::iter::successors(Some(id), get_authority));
+        chains.any(|id| {
+            get_authority(&id).is_some_and(|authority| {
+                !self.list_objections(id, authority, events, &view).is_empty()
+            })
+        })
+    }
+
     /// Returns whether a ratification among `events`, void or not, names this `exclusion` of `user`.
     pub(super) fn is_ratified(&self, user: Id, exclusion: Id, events: &EventSet) -> bool {
         self.iter_amendments(events).any(|(_, item)| {
