@@ -66,6 +66,8 @@ define_metrics! {
     checkpoints: Counter = Counter::default(),
     /// Connections of relays that were refused because they have another protocol version.
     incompatible_links: Counter = Counter::default(),
+    /// Times that another relay fell silent or lost its link.
+    suspicions: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.
     handshakes: Counter = Counter::default(),
     /// Connections that were closed because too many handshakes were in progress.

@@ -8,7 +8,7 @@ use hoska_wire::envelope::Preamble;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
 use hoska_wire::query::{Answer, Query};
-use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, Topic, WrapHint};
+use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, RelayId, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Confirmation;
@@ -125,6 +125,13 @@ pub(crate) enum PeerFrame {
     DirectoryRequest(u32),
     /// Answers each `CopyReport` with [`CopyReport::pending_fallback`], once it applies to every later query.
     CopyReportReceived,
+
+    // Failure detection.
+    /// Asks for a `ProbeResponse` with this serial number at once.
+    Probe(u8),
+    ProbeResponse(u8),
+    /// The sender's probe of this relay is overdue, so the receiver should probe it too.
+    Alarm(RelayId),
 }
 
 /// How much of what the sender stores the receiver has confirmed to have copied.

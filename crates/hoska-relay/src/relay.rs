@@ -1,6 +1,6 @@
 //! A whole relay as one deterministic state machine, for tests and simulation.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,6 +105,11 @@ impl Relay {
     /// Returns what `hoska cluster status` would show.
     pub fn get_status(&self) -> RelayStatus {
         self.context.get_status()
+    }
+
+    /// Returns the relays that this one takes for failed.
+    pub fn suspected_relays(&self) -> &BTreeSet<RelayId> {
+        self.router.suspected_relays()
     }
 
     /// Returns the most bytes that are queued for one device connection.

@@ -1,8 +1,10 @@
 //! Runs the three components that use the links to other relays on one thread, and passes each
 //! frame and message to the one that it concerns.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hoska_wire::RelayId;
 use hoska_wire::signature::PublicKey;
 
 use crate::context::Context;
@@ -48,6 +50,10 @@ impl Router {
         router
     }
 
+    pub fn suspected_relays(&self) -> &BTreeSet<RelayId> {
+        self.io.peers.suspected_relays()
+    }
+
     /// Applies what the last input left to do: events of the links, changes of the replica's state
     /// and of routes, and frames to this relay.
     fn finish_step(&mut self, now: Time) {
@@ -86,6 +92,9 @@ impl Router {
             PeerEvent::LinkUp(peer) => replica.add_peer(io, peer, now),
             PeerEvent::LinkDown(peer) => replica.remove_peer(io, peer),
             PeerEvent::Gap(peer) => replica.request_copy_report(io, peer),
+            PeerEvent::Suspicion { id, is_suspected } => {
+                tracing::debug!(relay = %id, is_suspected, "suspicion changed")
+            }
             PeerEvent::StorageChanged => replica.handle_storage_change(io),
             PeerEvent::Topology(topology) => {
                 io.workers.send_to_shards(|| ShardInput::Topology(topology.clone()));
@@ -107,7 +116,10 @@ impl Router {
             PeerFrame::Directory { .. }
             | PeerFrame::DirectoryRequest(_)
             | PeerFrame::State(_)
-            | PeerFrame::Heartbeat => {}
+            | PeerFrame::Heartbeat
+            | PeerFrame::Probe(_)
+            | PeerFrame::ProbeResponse(_)
+            | PeerFrame::Alarm(_) => {}
 
             PeerFrame::Published { request_id, result } => {
                 edge.handle_publish_result(io, peer, request_id, result, now)
@@ -261,8 +273,9 @@ impl Endpoint for Router {
     }
 
     fn advance(&mut self, now: Time) {
+        self.io.peers.detect_failures(now);
         if now < self.next_tick {
-            return;
+            return self.finish_step(now);
         }
         self.next_tick = now + TICK_INTERVAL;
         let Io { peers, workers } = &mut self.io;
@@ -281,7 +294,8 @@ impl Endpoint for Router {
         if self.replica.quorum_reads.has_due_requests() {
             return Time::ZERO;
         }
-        self.io.peers.get_write_time().map_or(self.next_tick, |time| time.min(self.next_tick))
+        let deadline = self.next_tick.min(self.io.peers.get_check_time());
+        self.io.peers.get_write_time().map_or(deadline, |time| time.min(deadline))
     }
 
     fn poll_output(&mut self, now: Time) -> Option<ConnectionKey> {

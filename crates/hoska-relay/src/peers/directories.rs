@@ -36,6 +36,7 @@ impl Peers {
         let Some(topology) = successor.map(Arc::new) else { return };
         tracing::info!(version = topology.directory().version, "adopting a directory");
         self.topology = topology.clone();
+        self.detector.set_directory(topology.directory(), self.context.id);
         self.send_to_links(self.build_announcement());
         self.informed_relays = self.admitted.keys().copied().collect();
         if !self.is_listed(&self.context.id) {

@@ -8,6 +8,7 @@ use hoska_wire::codec::{self, DecodeError};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler, DirectoryPage};
 use hoska_wire::{RelayId, SignedDirectory};
 
+use super::detector::Probes;
 use super::link_output::LinkOutput;
 use super::{PeerEvent, Peers};
 use crate::context::Confirmation;
@@ -27,8 +28,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// to the interval, which limits them to about a tenth of the thread's time.
 const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(100);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
-/// After this much silence, queries prefer another replica.
-pub(crate) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A live relay is never silent for this long, unless the network is congested.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A longer silence of a link is a gap. It is below the time after which an edge turns to fallback
 /// replicas, so a relay notices a partition before the other side can save without its side.
 pub(crate) const GAP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,7 +55,8 @@ pub(super) struct Link {
     is_responsive: bool,
     is_write_due: bool,
     has_deferred_push: bool,
-    last_received: Time,
+    pub probes: Probes,
+    pub last_received: Time,
     last_sent: Time,
 }
 
@@ -94,6 +96,7 @@ impl Link {
         if !self.is_known() {
             return None;
         }
+        self.probes.record_input();
         let is_gap = now > std::mem::replace(&mut self.last_received, now) + GAP_TIMEOUT;
         (is_gap && self.phase == Phase::Admitted).then_some(self.id)
     }
@@ -166,6 +169,7 @@ impl Peers {
             is_responsive: true,
             is_write_due: false,
             has_deferred_push: false,
+            probes: Probes::default(),
             last_received: now,
             last_sent: now,
         });
@@ -216,6 +220,13 @@ impl Peers {
         };
         match (link.phase, frame) {
             (Phase::Admitted, PeerFrame::Heartbeat) => {}
+            (Phase::Admitted, PeerFrame::Probe(serial)) => {
+                self.send_frame(peer, PeerFrame::ProbeResponse(serial))
+            }
+            (Phase::Admitted, PeerFrame::ProbeResponse(serial)) => {
+                self.handle_probe_response(peer, serial, now)
+            }
+            (Phase::Admitted, PeerFrame::Alarm(id)) => self.confirm_alarm(id, now),
             (Phase::Admitted, PeerFrame::Directory { page, confirmation }) => {
                 self.receive_directory(peer, page, confirmation)
             }
@@ -287,6 +298,7 @@ impl Peers {
         self.informed_relays.insert(peer.id);
         self.context.metrics.connected_relays.set(self.admitted.len() as i64);
         self.events.push_back(PeerEvent::LinkUp(peer));
+        self.set_suspected(peer.id, false);
         self.confirm_directory();
     }
 
@@ -304,6 +316,7 @@ impl Peers {
         self.admitted.remove(&peer.id);
         self.context.metrics.connected_relays.set(self.admitted.len() as i64);
         self.events.push_back(PeerEvent::LinkDown(peer));
+        self.set_suspected(peer.id, true);
         self.has_changed = true;
     }
 
@@ -333,8 +346,8 @@ impl Peers {
         link.is_some_and(|link| now <= link.last_received + GAP_TIMEOUT)
     }
 
-    pub fn is_suspect(&self, peer: Peer, now: Time) -> bool {
-        let is_silent = |link: &Link| now > link.last_received + SUSPICION_TIMEOUT;
+    pub fn is_silent(&self, peer: Peer, now: Time) -> bool {
+        let is_silent = |link: &Link| now > link.last_received + SILENCE_TIMEOUT;
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
 

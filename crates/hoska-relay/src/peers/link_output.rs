@@ -117,6 +117,9 @@ impl LinkOutput {
                     PeerFrame::Directory { .. }
                         | PeerFrame::DirectoryRequest(_)
                         | PeerFrame::Heartbeat
+                        | PeerFrame::Probe(_)
+                        | PeerFrame::ProbeResponse(_)
+                        | PeerFrame::Alarm(_)
                         | PeerFrame::CopyReport(_)
                         | PeerFrame::CopyReportReceived
                         | PeerFrame::RequestWatermark(_)

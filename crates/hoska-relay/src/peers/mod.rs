@@ -3,6 +3,7 @@
 //! This relay is one more peer, whose link is a queue. What the other components must know of a
 //! link or the directory leaves as a [`PeerEvent`].
 
+mod detector;
 mod directories;
 mod link;
 mod link_output;
@@ -13,8 +14,9 @@ use std::time::Duration;
 
 use hoska_wire::RelayId;
 
+use self::detector::Detector;
 use self::link::Link;
-pub(crate) use self::link::{GAP_TIMEOUT, Received, SUSPICION_TIMEOUT};
+pub(crate) use self::link::{GAP_TIMEOUT, Received, SILENCE_TIMEOUT};
 pub(crate) use self::link_output::MAX_BACKLOG_LENGTH;
 use crate::context::Context;
 use crate::endpoint::{ConnectionKey, ConnectionTable, OutputState, Time, Traffic};
@@ -30,6 +32,7 @@ pub(crate) struct Peers {
     context: Arc<Context>,
     topology: Arc<Topology>,
     links: ConnectionTable<Link>,
+    detector: Detector,
     /// The admitted link of each relay.
     admitted: BTreeMap<RelayId, ConnectionKey>,
     /// The relays that have had a link since this one adopted its directory.
@@ -64,6 +67,11 @@ pub(crate) enum PeerEvent {
     LinkDown(Peer),
     /// The link has carried bytes again after a silence of [`GAP_TIMEOUT`].
     Gap(Peer),
+    /// [`Peers::is_suspected`] has changed for the relay `id`.
+    Suspicion {
+        id: RelayId,
+        is_suspected: bool,
+    },
     /// This relay has adopted a newer directory.
     Topology(Arc<Topology>),
     /// The directory has a stronger [`Confirmation`](crate::context::Confirmation).
@@ -78,6 +86,7 @@ impl Peers {
     pub fn new(context: Arc<Context>, topology: Arc<Topology>, now: Time) -> Self {
         let state = ReplicaState { is_available: true, ..ReplicaState::default() };
         Self {
+            detector: Detector::new(topology.directory(), context.id, now),
             context,
             topology,
             links: ConnectionTable::default(),

@@ -24,4 +24,5 @@ mod retention;
 mod saving;
 #[path = "../support/mod.rs"]
 mod support;
+mod suspicion;
 mod upgrade;

@@ -17,7 +17,7 @@ use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::refusal::{FULL, OVERLOADED, UNAVAILABLE};
 use crate::workers::Io;
 
-/// After this long, fallback replicas are asked in place of the replicas that have not answered.
+/// After this long, fallback replicas are asked in place of live replicas that have not answered.
 const FALLBACK_REPLICA_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long, a publish is refused if it has no outcome, and forgotten.
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -261,28 +261,33 @@ impl Coordinator {
         let replicas = replicas.map(|replica| replica.peer);
         let mut peers: Vec<Peer> = replicas.filter(|peer| !publish.has_tried(*peer)).collect();
         // Fallback replicas replace a full replica, but must not spread an overload.
+        // A suspicion can be false, so it counts only once no primary's answer is expected.
+        let primaries = io.peers.topology().get_primaries(partition);
+        let unanswered = publish.attempts.iter().filter(|it| it.result.is_none()).map(|it| it.peer);
+        let is_stalled = unanswered
+            .chain(peers.iter().copied())
+            .all(|peer| !primaries.contains(&peer.id) || io.peers.is_bypassed(&peer.id));
+        let is_live = |peer: Peer| {
+            io.peers.is_responsive(peer) && !(is_stalled && io.peers.is_bypassed(&peer.id))
+        };
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
             Some(result) => !matches!(result, Err(Refusal::Full { .. })),
-            None => {
-                io.peers.is_responsive(attempt.peer)
-                    && now < attempt.started_at + FALLBACK_REPLICA_TIMEOUT
-            }
+            None => is_live(attempt.peer) && now < attempt.started_at + FALLBACK_REPLICA_TIMEOUT,
         };
-        let responsive_count = peers.iter().filter(|peer| io.peers.is_responsive(**peer)).count()
+        let responsive_count = peers.iter().filter(|peer| is_live(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();
         let awaits_replica = is_deferred
-            && (peers.iter().any(|peer| io.peers.is_responsive(*peer))
+            && (peers.iter().any(|peer| is_live(*peer))
                 || publish.attempts.iter().filter(is_responsive).any(|it| it.result.is_none()));
         if responsive_count < SAVED_RECEIPT_COUNT && !awaits_replica {
             let is_new = |peer: &Peer| !publish.has_tried(*peer) && !peers.contains(peer);
             let fallback_replicas = iter_fallback_replicas(&io.peers, partition)
-                .filter_map(|(peer, state)| (!state.is_full).then_some(peer))
+                .filter_map(|(peer, state)| (!state.is_full && is_live(peer)).then_some(peer))
                 .filter(is_new);
             let fallback_replicas: Vec<Peer> =
                 fallback_replicas.take(SAVED_RECEIPT_COUNT - responsive_count).collect();
             peers.extend(fallback_replicas);
         }
-        let primaries = io.peers.topology().get_primaries(partition);
         let has_fallback_replica =
             publish.has_fallback_replica || peers.iter().any(|it| !primaries.contains(&it.id));
         if std::mem::replace(&mut publish.has_fallback_replica, has_fallback_replica)

@@ -88,12 +88,12 @@ impl Coordinator {
         let is_expired = now >= query.started_at + QUERY_TIMEOUT;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
-        let is_slow = query.pending_replicas.iter().all(|peer| io.peers.is_suspect(*peer, now))
+        let is_slow = query.pending_replicas.iter().all(|peer| io.peers.is_suspected(&peer.id))
             || now >= query.forwarded_at + RETRY_TIMEOUT;
         let needs_replica = query.pending_replicas.is_empty() || (is_slow && !is_page);
         if !is_expired
             && needs_replica
-            && let Some(peer) = self.choose_replica(io, &query, now)
+            && let Some(peer) = self.choose_replica(io, &query)
         {
             if let Some(answer) = self.root_cache.find_answer(&query.request, now) {
                 // The next page comes from the replica, and tells whether that is complete.
@@ -143,7 +143,7 @@ impl Coordinator {
         );
     }
 
-    fn choose_replica(&self, io: &Io, query: &PendingQuery, now: Time) -> Option<Peer> {
+    fn choose_replica(&self, io: &Io, query: &PendingQuery) -> Option<Peer> {
         let DeviceQuery { client, topic, replica, .. } = query.request;
         let excluded = match replica {
             Replica::Any => None,
@@ -164,7 +164,7 @@ impl Coordinator {
         let to_preference = |(index, replica): &(usize, &RouteReplica)| {
             let rotation = (index + client.connection.index as usize) % replicas.len();
             let is_remote = replica.peer.link.is_some();
-            let is_suspect = io.peers.is_suspect(replica.peer, now);
+            let is_suspect = io.peers.is_suspected(&replica.peer.id);
             (is_suspect, replica.role, !replica.lacks_link, is_remote, rotation)
         };
         let best = replicas.iter().enumerate().filter(is_candidate).min_by_key(to_preference);

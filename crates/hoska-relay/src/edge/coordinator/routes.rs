@@ -119,7 +119,9 @@ impl Coordinator {
             route.replicas.iter_mut().for_each(|primary| primary.lacks_link = false);
         }
         let mut fallback_replicas = iter_fallback_replicas(&io.peers, partition);
-        while route.count_writable_replicas() < SAVED_RECEIPT_COUNT
+        // One replica suffices for deliveries, and each further one costs the devices a comparison.
+        let is_bypassed = |route: &Route| route.iter_peers().all(|it| io.peers.is_bypassed(&it.id));
+        while (route.count_writable_replicas() < SAVED_RECEIPT_COUNT || is_bypassed(&route))
             && let Some((peer, state)) = fallback_replicas.next()
         {
             route.replicas.push(RouteReplica {

@@ -34,7 +34,7 @@ impl Coordinator {
         now: Time,
     ) {
         let source = io.peers.find_peer(&source).map(|(peer, _)| peer).filter(|peer| {
-            !io.peers.is_suspect(*peer, now) && self.upload_copies.len() < MAX_PENDING_COPIES
+            !io.peers.is_suspected(&peer.id) && self.upload_copies.len() < MAX_PENDING_COPIES
         });
         let Some(source) = source else { return self.resume_upload(io, client, key, Bytes::new()) };
         let (request_id, deadline) = (self.allocate_request_id(), now + COPY_TIMEOUT);
