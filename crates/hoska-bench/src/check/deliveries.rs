@@ -11,7 +11,7 @@ use super::missing_causes::index_changes;
 use crate::clock::{Micros, to_seconds};
 use crate::record::Entry;
 use crate::report::{MissingCause, Promise};
-use crate::schedule::{ChangeIndex, DELIVERY_LIMIT, Membership, SendIndex};
+use crate::schedule::{DELIVERY_LIMIT, Membership, SendIndex};
 use crate::text::EventKey;
 
 impl DeviceCheck<'_> {
@@ -93,26 +93,22 @@ impl DeviceCheck<'_> {
         is_applied: bool,
     ) -> bool {
         let schedule = self.schedule;
-        let has_access = |is_before_send: &dyn Fn(ChangeIndex) -> bool| {
-            membership.grant.is_none_or(is_before_send)
-                && !self.iter_endings(membership).any(is_before_send)
-        };
-        if has_access(&|change| self.outcomes.is_sealed_after(schedule, send, change)) {
+        let revocation = schedule.get_device(self.device).revocation;
+        if membership
+            .has_access(revocation, &|change| self.outcomes.is_sealed_after(schedule, send, change))
+        {
             return true;
         }
         let send_time = schedule.get_send(send).time;
         if is_applied {
             let description = format_args!("read send {send}, which is not sealed for it");
             self.add_violation(Promise::Removal, description);
-        } else if has_access(&|change| schedule.get_change(change).time <= send_time) {
+        } else if membership
+            .has_access(revocation, &|change| schedule.get_change(change).time <= send_time)
+        {
             self.add_missing_delivery(MissingCause::SealedForOtherMembers, send);
         }
         false
-    }
-
-    /// Iterates over the changes that end the device's access to a group.
-    fn iter_endings(&self, membership: &Membership) -> impl Iterator<Item = ChangeIndex> {
-        membership.removal.into_iter().chain(self.schedule.get_device(self.device).revocation)
     }
 
     /// Returns the time from which the device is no member device: when it applied its user's

@@ -8,11 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use hoska_device::model::Change;
 use serde::{Deserialize, Serialize};
 
+use super::Outcomes;
 use super::feed::TimedEntry;
 use crate::record::{Entry, FeedRecord, FinalState, Record};
 use crate::report::MissingCause;
 use crate::schedule::{DeviceIndex, Schedule, SendIndex};
 use crate::text::EventKey;
+
+/// Every node gets the events of this many. The causes of further ones stay unknown.
+const MAX_SEND_COUNT: usize = 10_000;
 
 /// The sends that some device of their group has not applied.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,13 +27,24 @@ pub struct MissingSends {
 }
 
 impl MissingSends {
-    /// Collects the sends in the groups of `device` that its `record` lacks.
-    pub fn collect_indexes(schedule: &Schedule, device: DeviceIndex, record: &Record) -> Self {
+    /// Collects the saved sends that are sealed for `device`, and that its `record` lacks.
+    pub fn collect_indexes(
+        schedule: &Schedule,
+        outcomes: &Outcomes,
+        device: DeviceIndex,
+        record: &Record,
+    ) -> Self {
         let applied: HashSet<_> = iter_messages(record).map(|(send, _)| send).collect();
-        let groups =
-            schedule.list_memberships(device).iter().map(|it| schedule.get_group(it.group));
-        let sends = groups.flat_map(|group| &group.sends).filter(|send| !applied.contains(send));
-        Self { indexes: sends.copied().collect(), ..Self::default() }
+        let (mut indexes, revocation) = (BTreeSet::new(), schedule.get_device(device).revocation);
+        for membership in schedule.list_memberships(device) {
+            indexes.extend(schedule.get_group(membership.group).sends.iter().filter(|&&send| {
+                let is_before_send = |change| outcomes.is_sealed_after(schedule, send, change);
+                !applied.contains(&send)
+                    && outcomes.get_unsaved_cause(send).is_none()
+                    && membership.has_access(revocation, &is_before_send)
+            }));
+        }
+        Self { indexes, ..Self::default() }
     }
 
     /// Collects the events of those missing sends that `device` has made.
@@ -49,6 +64,9 @@ impl MissingSends {
 
     pub fn merge(mut self, other: Self) -> Self {
         self.indexes.extend(other.indexes);
+        while self.indexes.len() > MAX_SEND_COUNT {
+            self.indexes.pop_last();
+        }
         self.events.extend(other.events);
         self
     }

@@ -146,7 +146,9 @@ impl Run {
             .map(|(it, record)| operations.collect_reorderings(schedule, it, record));
         let outcomes = reorderings.fold(operations.clone(), Outcomes::merge);
         let sends = (records.clone())
-            .map(|(device, record)| MissingSends::collect_indexes(schedule, device, record))
+            .map(|(device, record)| {
+                MissingSends::collect_indexes(schedule, &outcomes, device, record)
+            })
             .fold(MissingSends::default(), MissingSends::merge);
         let events = records.clone().map(|(it, record)| sends.collect_events(schedule, it, record));
         let missing_sends = &events.fold(MissingSends::default(), MissingSends::merge);

@@ -204,30 +204,23 @@ impl Clients for DeviceShard {
             Outcomes::collect_operations(schedule, clock, tracker.list_sends(slot), record)
         };
         let local = self.fold_records(collect, Outcomes::merge)?;
-        let outcomes =
-            node.hub.gather(local).await?.into_iter().fold(Outcomes::default(), Outcomes::merge);
+        let outcomes = node.hub.reduce(local, Outcomes::merge).await?;
 
         let collect = |slot: usize, record: &Record| {
             outcomes.collect_reorderings(schedule, devices[slot], record)
         };
         let local = self.fold_records(collect, Outcomes::merge)?;
-        let outcomes = node.hub.gather(local).await?.into_iter().fold(outcomes, Outcomes::merge);
+        let outcomes = outcomes.merge(node.hub.reduce(local, Outcomes::merge).await?);
 
         let collect = |slot: usize, record: &Record| {
-            MissingSends::collect_indexes(schedule, devices[slot], record)
+            MissingSends::collect_indexes(schedule, &outcomes, devices[slot], record)
         };
         let local = self.fold_records(collect, MissingSends::merge)?;
-        let sends = node
-            .hub
-            .gather(local)
-            .await?
-            .into_iter()
-            .fold(MissingSends::default(), MissingSends::merge);
+        let sends = node.hub.reduce(local, MissingSends::merge).await?;
         let collect =
             |slot: usize, record: &Record| sends.collect_events(schedule, devices[slot], record);
         let local = self.fold_records(collect, MissingSends::merge)?;
-        let missing_sends =
-            &node.hub.gather(local).await?.into_iter().fold(sends, MissingSends::merge);
+        let missing_sends = &sends.merge(node.hub.reduce(local, MissingSends::merge).await?);
 
         let links = Links::new(schedule, &usage.links);
         let sample_interval = compute_sample_interval(schedule);

@@ -47,7 +47,8 @@ pub enum MissingCause {
     /// This and the following causes apply to saved messages, and are violations.
     RunEndedBeforeDeadline,
     RecipientExited,
-    /// The sender's process ended before it recorded the event, so the cause is unknown.
+    /// The cause is unknown: the sender's process ended before it recorded the event, or too many
+    /// sends are missing.
     EventNotRecorded,
     /// The device held the message until it expired.
     RecipientExpiredEvent,

@@ -217,6 +217,19 @@ impl Schedule {
     }
 }
 
+impl Membership {
+    /// Returns whether a device with `revocation` is a member once the changes that `has_happened`
+    /// accepts have happened.
+    pub fn has_access(
+        &self,
+        revocation: Option<ChangeIndex>,
+        has_happened: &dyn Fn(ChangeIndex) -> bool,
+    ) -> bool {
+        self.grant.is_none_or(has_happened)
+            && !self.removal.into_iter().chain(revocation).any(has_happened)
+    }
+}
+
 impl Send {
     /// Returns the bytes that the message may take on a link.
     pub fn get_link_bytes(&self) -> u64 {

@@ -96,6 +96,16 @@ impl Hub {
         self.exchange([(None, value)]).await
     }
 
+    /// Returns the result of `merge` over the `value` of every node. Only node 0 receives them all.
+    pub async fn reduce<T: Default + Serialize + DeserializeOwned>(
+        &mut self,
+        value: T,
+        merge: fn(T, T) -> T,
+    ) -> Result<T> {
+        let merged = self.exchange([(Some(0), value)]).await?.into_iter().reduce(merge);
+        Ok(self.exchange(merged.map(|merged| (None, merged))).await?.pop().unwrap_or_default())
+    }
+
     /// Waits until every node has called it.
     pub async fn synchronize(&mut self) -> Result<()> {
         self.exchange::<()>([]).await.map(drop)
@@ -135,6 +145,16 @@ mod tests {
             first.exchange([(Some(1), 10)])
         );
         assert_eq!(received.unwrap(), (vec![10, 21], vec![20, 21]));
+    }
+
+    #[tokio::test]
+    async fn every_node_gets_the_reduced_value() {
+        let [mut first, mut second] = connect_nodes().await;
+        let sums = tokio::try_join!(
+            first.reduce(1, u32::saturating_add),
+            second.reduce(2, u32::saturating_add)
+        );
+        assert_eq!(sums.unwrap(), (3, 3));
     }
 
     #[tokio::test]
