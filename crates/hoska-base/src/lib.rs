@@ -1,7 +1,8 @@
-//! The types that the crates of a device share: its errors, and the values of its interface.
+//! The types that the crates of a device share: its errors, the values of its interface, and its platform.
 
 pub mod error;
 pub mod model;
+pub mod platform;
 pub mod thread_pool;
 
 pub use error::{Error, ErrorCategory};

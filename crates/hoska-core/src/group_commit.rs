@@ -13,22 +13,7 @@ use hoska_store::sqlite;
 /// The delay before pending work is repeated after a store error, such as a full disk.
 pub(crate) const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Commits calls and pending work under one fsync, so that the cost of a slow disk does not grow
-/// with their number. `Device` and the simulator both drive their engine with it.
-#[derive(Default)]
-pub struct GroupCommitter {
-    work_retry_time: Duration,
-}
-
-/// The results of a group whose transactions are durable.
-pub struct Committed<T> {
-    /// What the calls have returned.
-    pub value: T,
-    /// Why pending work has failed. A later group repeats it.
-    pub work_error: Option<Error>,
-}
-
-/// Tracks whether SQLite or [`GroupCommitter`] syncs the commits of an engine.
+/// Tracks whether SQLite or [`Engine::finish_group_commit`] syncs the commits of an engine.
 #[derive(Default)]
 pub(crate) struct SyncState {
     pub is_grouping: bool,
@@ -36,44 +21,8 @@ pub(crate) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     has_failed: bool,
-    /// `None` while the store is being opened, or if it is not on a disk.
+    /// `None` while the store is being opened, or on a platform without a file system.
     pub marker: Option<Marker>,
-}
-
-impl GroupCommitter {
-    /// Returns the monotonic time from which pending work may run, if there is any.
-    pub fn get_work_time(&self, engine: &Engine) -> Option<Duration> {
-        engine.has_pending_work().then_some(self.work_retry_time)
-    }
-
-    /// Returns whether a group without calls would have work at `now`.
-    pub fn is_work_due(&self, engine: &Engine, now: Duration) -> bool {
-        self.get_work_time(engine).is_some_and(|time| time <= now)
-    }
-
-    /// Runs `calls`, then batches of pending work while `has_budget` returns true, and then syncs.
-    /// Each transaction is atomic by itself, but `calls` must not show or send what it reads.
-    ///
-    /// After an error the memory of `engine` may be ahead of the disk, so it must be dropped.
-    pub fn commit<T>(
-        &mut self,
-        engine: &mut Engine,
-        now: Duration,
-        calls: impl FnOnce(&mut Engine) -> T,
-        mut has_budget: impl FnMut(&Engine) -> bool,
-    ) -> Result<Committed<T>, Error> {
-        engine.sync_state.is_grouping = true;
-        let (value, mut work_error) = (calls(engine), None);
-        while self.is_work_due(engine, now) && has_budget(engine) {
-            if let Err(error) = engine.run_pending_work() {
-                (self.work_retry_time, work_error) = (now + WORK_RETRY_DELAY, Some(error));
-            }
-        }
-        engine.sync_state.is_grouping = false;
-        engine.check_fsync_status()?;
-        engine.sync_state.sync_wal(&engine.connection)?;
-        Ok(Committed { value, work_error })
-    }
 }
 
 impl SyncState {
@@ -135,6 +84,19 @@ impl SyncState {
 }
 
 impl Engine {
+    /// Defers the fsync of the following transactions, so that the cost of a slow disk does not grow
+    /// with their number. Each is atomic by itself, but nothing may show or send what they read.
+    pub(crate) fn start_group_commit(&mut self) {
+        self.sync_state.is_grouping = true;
+    }
+
+    /// Syncs those transactions. After an error, the engine may be ahead of the disk and must be dropped.
+    pub(crate) fn finish_group_commit(&mut self) -> Result<(), Error> {
+        self.sync_state.is_grouping = false;
+        self.check_fsync_status()?;
+        self.sync_state.sync_wal(&self.connection)
+    }
+
     /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.
     pub fn check_fsync_status(&self) -> Result<(), Error> {
         if self.sync_state.has_failed { Err(Error::SyncFailed) } else { self.check_migration() }
@@ -167,11 +129,10 @@ mod tests {
 
         let large = NewMessage { text: "x".repeat(MAX_TEXT_LENGTH), ..NewMessage::default() };
         database::set_size_limit(&engine.connection, Some(0)).unwrap();
-        let replay = |engine: &mut Engine| {
-            engine.send_messages(group, vec![large]).unwrap_err();
-            engine.list_groups().unwrap();
-        };
-        GroupCommitter::default().commit(&mut engine, Duration::ZERO, replay, |_| false).unwrap();
+        engine.start_group_commit();
+        engine.send_messages(group, vec![large]).unwrap_err();
+        engine.list_groups().unwrap();
+        engine.finish_group_commit().unwrap();
         assert!(engine.sync_state.is_sync_disabled && !engine.connection.is_autocommit());
 
         engine.set_storage_limit(None).unwrap();

@@ -1,4 +1,5 @@
-//! The engine: every operation of a device, on its store alone.
+//! A device without I/O. [`Engine`] performs every operation on the store, and [`DeviceCore`]
+//! combines it with the sync protocols in one state machine.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -8,6 +9,7 @@
 //! | `membership` | Additions, removals, and what stands after an exclusion |
 //! | `identity` | The user's devices |
 //! | `messages` | Messages, files, read state and unsent input |
+//! | `device_core` | The order of calls, commits and network steps |
 //! | `transaction` | One atomic operation |
 //! | `memory` | What outlasts a transaction |
 //! | `sync_clock` | The age of the rounds on which sealing rests |
@@ -21,6 +23,8 @@
 
 pub mod backup;
 mod commit;
+mod device_core;
+mod environment;
 mod events;
 mod group_commit;
 mod groups;
@@ -34,15 +38,16 @@ mod row_cache;
 mod rows;
 mod staging;
 mod storage;
-mod suspension_monitor;
+mod suspensions;
 mod sync_clock;
 mod sync_store;
 mod transaction;
 mod tuning;
+#[cfg(unix)]
+mod unix;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::SystemTime;
 
 pub use crate::events::transfer::ExportCursor;
 pub use crate::membership::admission::Admission;
@@ -52,13 +57,15 @@ use hoska_group::{
     Contact, DeviceSecrets, LogSigner, MAX_LIVE_DEVICES, MAX_NAME_LENGTH, RecoveryKey, UserLog,
 };
 use hoska_wire::{Network, Topic, codec};
-use rand::rngs::StdRng;
 use rusqlite::Connection;
 
 use self::backup::BackupSource;
 use self::commit::Migration;
+pub use self::device_core::{
+    Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
+};
+pub use self::environment::Environment;
 use self::group_commit::SyncState;
-pub use self::group_commit::{Committed, GroupCommitter};
 use self::memory::Memory;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
@@ -69,34 +76,13 @@ use hoska_store::database::Workload;
 use hoska_store::redo_log::RedoLog;
 use hoska_store::reserve::{Priority, Reserve};
 pub use hoska_store::schema::FORMAT_VERSION as STORE_FORMAT_VERSION;
-use hoska_store::{decode, sqlite};
-
-/// What an engine takes from outside its store. A simulator replaces all of it.
-pub struct Environment {
-    /// Generates keys and nonces.
-    pub rng: StdRng,
-    /// Labels sent messages with a time. No rule depends on it.
-    pub clock: Box<dyn Fn() -> SystemTime + Send>,
-    /// Bounds the held set.
-    pub limits: Limits,
-}
-
-impl Default for Environment {
-    fn default() -> Self {
-        Self { rng: rand::make_rng(), clock: Box::new(SystemTime::now), limits: Limits::default() }
-    }
-}
-
-impl Environment {
-    fn get_unix_seconds(&self) -> u64 {
-        (self.clock)().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
-    }
-}
+use hoska_store::{DataDirectory, decode, sqlite};
 
 /// A device without its network. Every method that writes is atomic and durable.
 pub struct Engine {
     /// May have an open transaction, so a write that bypasses [`Self::transact`] is not durable.
     connection: Connection,
+    directory: DataDirectory,
     redo_log: RedoLog,
     reserve: Reserve,
     sync_state: SyncState,
@@ -221,6 +207,7 @@ impl Engine {
 
     /// Opens a store and locks it against other processes.
     pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
+        let directory = &DataDirectory::new(&environment.platform, directory);
         let may_be_overwritten = backup::copies::has_earlier_modification_times(directory);
         Reserve::prepare_open(directory)?;
         Self::load(directory, database::open(directory)?, environment, may_be_overwritten)
@@ -247,18 +234,13 @@ impl Engine {
         Ok(())
     }
 
-    /// Also measures the age of rounds with the monotonic clock, which no user can set back.
-    pub fn enable_monotonic_clock(&mut self) {
-        self.memory.sync_clock.enable_monotonic_clock();
-    }
-
     /// Returns the groups for which, since the last call, work has lacked only a recent round.
-    pub fn take_outdated_topics(&mut self) -> BTreeSet<Topic> {
+    fn take_outdated_topics(&mut self) -> BTreeSet<Topic> {
         self.memory.outdated_topics.take()
     }
 
     /// Returns whether the group has work, and a connection through which it can be compared.
-    pub fn expects_work_soon(&self, topic: Topic) -> bool {
+    fn expects_work_soon(&self, topic: Topic) -> bool {
         self.memory.groups_with_work.contains(&topic) && self.memory.is_followed(topic)
     }
 
@@ -295,6 +277,7 @@ impl Engine {
             check_length("name", contact.name.len(), MAX_NAME_LENGTH)?;
         }
         let row = (codec::encode(secrets), codec::encode(&contact), codec::encode(network));
+        let directory = &DataDirectory::new(&environment.platform, directory);
         let connection = database::create(directory, |connection| {
             connection.execute("INSERT INTO profile VALUES (?, ?, ?)", row)?;
             let linked_at_seconds = contact.is_some().then(|| environment.get_unix_seconds());
@@ -304,7 +287,7 @@ impl Engine {
     }
 
     fn load(
-        directory: &Path,
+        directory: &DataDirectory,
         connection: Connection,
         environment: Environment,
         may_be_overwritten: bool,
@@ -324,7 +307,8 @@ impl Engine {
                 Migration::Opening
             },
             connection,
-            backup_source: BackupSource::new(directory),
+            backup_source: BackupSource::default(),
+            directory: directory.clone(),
             network: decode(&network)?,
             workload: Workload::Live,
             user_reviews: lru::LruCache::unbounded(),
@@ -336,7 +320,7 @@ impl Engine {
             engine.is_spilling = false;
             engine.replay_records()?;
         }
-        engine.detect_copy(directory, may_be_overwritten)?;
+        engine.detect_copy(may_be_overwritten)?;
         engine.transact(|transaction| {
             // A full device must open.
             transaction.priority = Priority::Deletion;

@@ -1,11 +1,8 @@
-//! The clock by which the age of a round is measured.
-//!
-//! The monotonic clock stops while a machine sleeps, and the wall clock can be set. This one advances
-//! by the greater change of the two, in either direction, so it can only overstate an age.
+//! The clock by which the age of a round is measured. It can only overstate an age.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use crate::suspension_monitor::SuspensionMonitor;
+use crate::suspensions::{Reading, SuspensionDetector, measure_change};
 use hoska_sync::store::{MAX_SYNC_AGE, SyncTime};
 
 /// A device that has just compared a topic reads the clock more often, unless it is suspended.
@@ -14,17 +11,16 @@ const MAX_READING_INTERVAL: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct SyncClock {
     time: SyncTime,
-    wall_time: Option<SystemTime>,
-    /// `None` in a simulation, whose only clock is the wall clock.
-    instant: Option<Instant>,
-    /// Likewise.
-    monitor: Option<SuspensionMonitor>,
     resume_time: SyncTime,
+    /// With its previous reading. An engine without a [`crate::DeviceCore`] follows `wall_time` instead.
+    detector: Option<(SuspensionDetector, Reading)>,
+    wall_time: Option<SystemTime>,
 }
 
 impl SyncClock {
-    pub fn enable_monotonic_clock(&mut self) {
-        (self.instant, self.monitor) = (Some(Instant::now()), Some(SuspensionMonitor::new()));
+    pub fn set_detector(&mut self, detector: SuspensionDetector) {
+        let reading = detector.take_reading();
+        self.detector = Some((detector, reading));
     }
 
     /// Returns the latest reading.
@@ -38,7 +34,7 @@ impl SyncClock {
     }
 
     pub fn extend_monitoring(&self) {
-        self.monitor.iter().for_each(SuspensionMonitor::extend_monitoring);
+        self.detector.iter().for_each(|(detector, _)| detector.extend_monitoring());
     }
 
     /// Returns the earliest start of a round that allows sealing at the latest reading. The next
@@ -48,21 +44,21 @@ impl SyncClock {
         self.time.saturating_sub(MAX_SYNC_AGE).max(self.resume_time)
     }
 
-    /// Takes a reading, which exceeds all earlier ones. After a possible suspension it exceeds them by
-    /// more than [`MAX_SYNC_AGE`], so that no earlier round counts.
+    /// Takes a reading, which exceeds all earlier ones.
     pub fn advance(&mut self, wall_time: SystemTime) -> SyncTime {
-        let previous = self.wall_time.replace(wall_time).unwrap_or(wall_time);
-        let mut interval =
-            wall_time.duration_since(previous).unwrap_or_else(|error| error.duration());
-        if let Some(instant) = &mut self.instant {
-            let previous = std::mem::replace(instant, Instant::now());
-            interval = interval.max(*instant - previous);
-        }
-        if interval > MAX_READING_INTERVAL {
-            interval = MAX_SYNC_AGE;
-        }
+        let (interval, has_gap) = match &mut self.detector {
+            Some((detector, reading)) => {
+                let previous = std::mem::replace(reading, detector.take_reading());
+                (reading.time - previous.time, reading.gap_count > previous.gap_count)
+            }
+            None => {
+                let previous = self.wall_time.replace(wall_time).unwrap_or(wall_time);
+                (measure_change(previous, wall_time), false)
+            }
+        };
+        let interval = if interval > MAX_READING_INTERVAL { MAX_SYNC_AGE } else { interval };
         self.time += interval + Duration::from_nanos(1);
-        if self.monitor.as_ref().is_some_and(SuspensionMonitor::take_suspension) {
+        if has_gap {
             self.resume_time = self.time;
         }
         self.time
@@ -72,11 +68,12 @@ impl SyncClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Environment;
 
     #[test]
     fn round_before_an_unmonitored_second_allows_no_sealing() {
         let mut clock = SyncClock::default();
-        clock.enable_monotonic_clock();
+        clock.set_detector(SuspensionDetector::new(Environment::default().platform));
         let start_time = clock.advance(SystemTime::now());
         // Without the monitor's thread, a sleep looks as a suspension does with it.
         std::thread::sleep(Duration::from_secs(1));

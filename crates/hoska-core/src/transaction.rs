@@ -63,6 +63,7 @@ impl<'a> Transaction<'a> {
         memory.advance_clock();
         Self {
             previous_upload_number: memory.last_upload_number,
+            verifier: Verifier::new(memory.environment.platform.get_thread_pool()),
             gate,
             memory,
             network,
@@ -72,7 +73,6 @@ impl<'a> Transaction<'a> {
             buckets: RowCache::default(),
             chains: RowCache::default(),
             draft_blocks: RowCache::default(),
-            verifier: Verifier::default(),
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
             active_groups: BTreeSet::new(),

@@ -26,7 +26,9 @@ impl Engine {
             // A failure can leave either journal in use, and only this workload is safe with both.
             self.workload = Workload::Append;
             self.reserve.release(&self.connection)?;
-            if let Err(error) = database::select_journal(&self.connection, workload) {
+            if let Err(error) =
+                database::select_journal(&self.directory, &self.connection, workload)
+            {
                 return Err(self.sync_state.record_failure(error));
             }
         }

@@ -6,6 +6,16 @@
 mod runtime;
 pub mod transfer;
 
+/// What a driver other than [`Device`] needs: the state machine, and the traits of its platform.
+pub mod driver {
+    pub use hoska_base::platform::*;
+    pub use hoska_base::thread_pool::LazyPool;
+    pub use hoska_core::{
+        Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
+    };
+    pub use hoska_unix::UnixPlatform;
+}
+
 /// The values that applications pass to a device and get from it.
 pub mod model {
     pub use hoska_base::model::*;
@@ -15,8 +25,8 @@ pub mod model {
 pub use hoska_base::{Error, ErrorCategory};
 pub use hoska_core::backup::BackupSecret;
 pub use hoska_core::{
-    Admission, Committed, DeletionCursor, Engine, Environment, ExportCursor, GroupCommitter,
-    Limits, STORE_FORMAT_VERSION, StagedStore, UsageScan,
+    Admission, DeletionCursor, Engine, Environment, ExportCursor, Limits, STORE_FORMAT_VERSION,
+    StagedStore, UsageScan,
 };
 pub use hoska_group::UserLog;
 pub use hoska_input::text;

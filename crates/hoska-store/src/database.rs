@@ -1,10 +1,6 @@
 //! The SQLite file: creation, locking, durability settings and the format version.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::{self, Path};
+use std::path::Path;
 use std::time::Duration;
 
 use const_format::formatcp;
@@ -16,7 +12,7 @@ use rusqlite::{Connection, ErrorCode};
 use crate::reserve::Reserve;
 use crate::schema;
 use crate::schema::FORMAT_VERSION;
-use crate::sqlite;
+use crate::{DataDirectory, sqlite};
 use hoska_base::{Error, ErrorCategory};
 
 /// The database in the data directory.
@@ -71,10 +67,14 @@ pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), E
 }
 
 /// Switches to the journal of `workload`. No transaction may be open.
-pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(), Error> {
+pub fn select_journal(
+    directory: &DataDirectory,
+    connection: &Connection,
+    workload: Workload,
+) -> Result<(), Error> {
     set_journal_mode(connection, "truncate")?;
     if workload == Workload::Append {
-        return sync_journal_entry(connection);
+        return sync_journal_entry(directory, connection);
     }
     // After a failed switch, SQLite can report `wal` and use a journal whose deletion it does not sync.
     open_wal(connection).or_else(|error| set_journal_mode(connection, "truncate").and(Err(error)))
@@ -82,13 +82,13 @@ pub fn select_journal(connection: &Connection, workload: Workload) -> Result<(),
 
 /// Makes the new journal's directory entry and the deletion of the WAL durable. SQLite syncs them
 /// too, but discards the result.
-fn sync_journal_entry(connection: &Connection) -> Result<(), Error> {
-    let Some(directory) = sqlite::get_path(connection).and_then(Path::parent) else {
-        return Ok(());
-    };
-    create_file(&directory.join(JOURNAL_FILE_NAME))?;
-    let file = File::open(directory).map_err(|source| Error::from_io(directory, source))?;
-    file.sync_all().map_err(|source| {
+fn sync_journal_entry(directory: &DataDirectory, connection: &Connection) -> Result<(), Error> {
+    // The journal is beside the target of a symbolic link.
+    let path = sqlite::get_path(connection).and_then(Path::parent);
+    let Some(path) = path.filter(|_| directory.has_file_system()) else { return Ok(()) };
+    let directory = directory.with_path(path);
+    directory.create_file(JOURNAL_FILE_NAME)?;
+    directory.open()?.sync().map_err(|source| {
         let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_IOERR_FSYNC);
         rusqlite::Error::SqliteFailure(code, Some(source.to_string())).into()
     })
@@ -98,7 +98,7 @@ fn open_wal(connection: &Connection) -> Result<(), Error> {
     set_journal_mode(connection, "wal")?;
     // A read opens the new WAL. A checkpoint does too, but discards the error.
     get_size(connection)?;
-    match sqlite::wrap_wal_methods(connection) {
+    match sqlite::is_wal_open(connection) {
         true => Ok(()),
         false => Err(Error::Corrupt("the WAL is not open after a change of the journal".into())),
     }
@@ -121,17 +121,17 @@ pub fn run_pragma<T: FromSql>(connection: &Connection, sql: &str) -> Result<Vec<
 
 /// Fails if `directory` has a store. A journal or WAL counts too, because SQLite would replay it
 /// into a new database file.
-pub fn check_absent(directory: &Path) -> Result<(), Error> {
-    let has_contents = |name| directory.join(name).metadata().is_ok_and(|file| file.len() > 0);
+pub fn check_absent(directory: &DataDirectory) -> Result<(), Error> {
+    let has_contents = |name| directory.read_metadata(name).is_ok_and(|file| file.length > 0);
     if [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME].into_iter().any(has_contents) {
-        return Err(Error::StoreExists(directory.to_owned()));
+        return Err(Error::StoreExists(directory.path().to_owned()));
     }
     Ok(())
 }
 
 /// Creates a store, and commits the schema together with the rows that `populate` writes.
 pub fn create(
-    directory: &Path,
+    directory: &DataDirectory,
     populate: impl FnOnce(&Connection) -> rusqlite::Result<()>,
 ) -> Result<Connection, Error> {
     let connection = connect_to_empty(directory)?;
@@ -144,12 +144,12 @@ pub fn create(
 
 /// Opens and locks an existing store, and migrates it if an earlier release wrote it. If the disk has
 /// no space for that, the migration stays in an open transaction.
-pub fn open(directory: &Path) -> Result<Connection, Error> {
-    if !directory.join(FILE_NAME).exists() {
-        return Err(Error::StoreMissing(directory.to_owned()));
+pub fn open(directory: &DataDirectory) -> Result<Connection, Error> {
+    if directory.has_file_system() && !directory.has_file(FILE_NAME) {
+        return Err(Error::StoreMissing(directory.path().to_owned()));
     }
     match connect(directory)? {
-        (_, 0) => Err(Error::StoreMissing(directory.to_owned())),
+        (_, 0) => Err(Error::StoreMissing(directory.path().to_owned())),
         (connection, FORMAT_VERSION) => Ok(connection),
         (connection, version @ ..FORMAT_VERSION) => {
             Reserve::prepare_migration(directory)?;
@@ -180,7 +180,7 @@ pub fn ignore_full_disk(result: Result<(), Error>) -> Result<(), Error> {
 }
 
 /// Copies a store into `directory` in one transaction.
-pub fn copy(source: &Connection, directory: &Path) -> Result<(), Error> {
+pub fn copy(source: &Connection, directory: &DataDirectory) -> Result<(), Error> {
     let mut destination = connect_to_empty(directory)?;
     Ok(Backup::new(source, &mut destination)?.run_to_completion(i32::MAX, Duration::ZERO, None)?)
 }
@@ -218,28 +218,28 @@ pub fn shrink(connection: &Connection, page_count: usize) -> Result<(), Error> {
     Ok(statement.query_map([], |_| Ok(()))?.collect::<Result<(), _>>()?)
 }
 
-/// Rewrites the database at `path` in one transaction, so that it can [`shrink`]. Plain `VACUUM`
+/// Rewrites the database in one transaction, so that it can [`shrink`]. Plain `VACUUM`
 /// would put its copy, which has the device's keys, into memory or into a shared directory.
-pub fn rewrite(connection: &mut Connection, path: &Path) -> Result<(), Error> {
-    let copy_path = Path::new(".").join(path).with_file_name(REWRITE_FILE_NAME);
-    create_file(&copy_path)?;
+pub fn rewrite(directory: &DataDirectory, connection: &mut Connection) -> Result<(), Error> {
+    let copy_path = directory.get_database_path(REWRITE_FILE_NAME);
+    directory.create_file(REWRITE_FILE_NAME)?;
     let mut rewrite = || -> Result<(), Error> {
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
-        connection.execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_bytes()])?;
-        let copy = Connection::open(&copy_path)?;
+        connection
+            .execute("VACUUM INTO CAST(? AS TEXT)", [copy_path.as_os_str().as_encoded_bytes()])?;
+        let copy = directory.open_database(REWRITE_FILE_NAME)?;
         Ok(Backup::new(&copy, connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?)
     };
     let result = rewrite();
-    result.and(remove_rewrite_copy(path))
+    result.and(remove_rewrite_copy(directory))
 }
 
-/// Removes the copy that a killed [`rewrite`] of the database at `path` has left, if there is one.
-pub fn remove_rewrite_copy(path: &Path) -> Result<(), Error> {
-    let copy_path = path.with_file_name(REWRITE_FILE_NAME);
-    if !copy_path.exists() {
+/// Removes the copy that a killed [`rewrite`] has left, if there is one.
+pub fn remove_rewrite_copy(directory: &DataDirectory) -> Result<(), Error> {
+    if !directory.has_file(REWRITE_FILE_NAME) {
         return Ok(());
     }
-    fs::remove_file(&copy_path).map_err(|source| Error::from_io(&copy_path, source))
+    directory.remove_file(REWRITE_FILE_NAME)
 }
 
 /// Selects whether commits overwrite the pages that they free, which writes those to the WAL too.
@@ -254,16 +254,6 @@ pub fn truncate_wal(connection: &Connection) -> Result<(), Error> {
     run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint(TRUNCATE)").map(drop)
 }
 
-/// Creates `directory` and its missing ancestors with the mode 0700, and syncs their entries.
-/// SQLite syncs only the directory that contains the WAL, not that directory's own entry.
-pub fn create_directory(directory: &Path) -> io::Result<()> {
-    let directory = path::absolute(directory)?;
-    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-    let mut parents = directory.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
 /// Copies the whole WAL into the database file, since no other connection can be reading it. This
 /// also syncs commits that a killed process wrote, which must precede showing anything from them.
 pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
@@ -271,22 +261,9 @@ pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
     run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint").map(drop)
 }
 
-/// Creates an empty file with the mode 0600, which SQLite also gives to its WAL, unless one exists.
-pub fn create_file(path: &Path) -> Result<(), Error> {
-    // An existing file is not opened, because closing any descriptor releases this process's locks.
-    match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
-        Ok(_) => Ok(()),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => Ok(()),
-        Err(source) => Err(Error::from_io(path, source)),
-    }
-}
-
 /// Opens and locks one database of a store. The pragmas in `layout` run if it is empty.
-pub fn open_file(directory: &Path, name: &str, layout: &str) -> Result<Connection, Error> {
-    sqlite::disable_memory_statistics();
-    // SQLite parses a path that starts with `file:` as a URI. It would then open another file than
-    // the one that has the mode 0600 and that backups read.
-    let connection = Connection::open(Path::new(".").join(directory).join(name))?;
+pub fn open_file(directory: &DataDirectory, name: &str, layout: &str) -> Result<Connection, Error> {
+    let connection = directory.open_database(name)?;
     connection.busy_timeout(Duration::ZERO)?;
     let configure = || {
         connection.execute_batch(SETTINGS)?;
@@ -297,25 +274,25 @@ pub fn open_file(directory: &Path, name: &str, layout: &str) -> Result<Connectio
     };
     match configure() {
         Err(Error::Store(error)) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
-            Err(Error::StoreLocked(directory.to_owned()))
+            Err(Error::StoreLocked(directory.path().to_owned()))
         }
         result => result.map(|()| connection),
     }
 }
 
 /// A file with version 0 is left over from an interrupted creation, and is reused.
-fn connect_to_empty(directory: &Path) -> Result<Connection, Error> {
-    create_directory(directory).map_err(|source| Error::from_io(directory, source))?;
-    create_file(&directory.join(FILE_NAME))?;
+fn connect_to_empty(directory: &DataDirectory) -> Result<Connection, Error> {
+    directory.create()?;
+    directory.create_file(FILE_NAME)?;
     match connect(directory) {
         Ok((connection, 0)) => Ok(connection),
-        Ok(_) | Err(Error::StoreLocked(_)) => Err(Error::StoreExists(directory.to_owned())),
+        Ok(_) | Err(Error::StoreLocked(_)) => Err(Error::StoreExists(directory.path().to_owned())),
         Err(error) => Err(error),
     }
 }
 
 /// Returns the locked connection and the store's format version.
-fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
+fn connect(directory: &DataDirectory) -> Result<(Connection, u32), Error> {
     let layout = formatcp!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = INCREMENTAL");
     let connection = open_file(directory, FILE_NAME, layout)?;
     // A checkpoint syncs the WAL before it extends the database file. After a kill, the WAL's
@@ -326,15 +303,18 @@ fn connect(directory: &Path) -> Result<(Connection, u32), Error> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     set_workload(&connection, Workload::Live)?;
     let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    sqlite::wrap_wal_methods(&connection);
     Ok((connection, version))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
+    use std::sync::Arc;
 
     use super::*;
+
+    fn connect(path: &Path) -> Result<(Connection, u32), Error> {
+        super::connect(&DataDirectory::new(&(Arc::new(hoska_unix::UnixPlatform) as _), path))
+    }
 
     #[test]
     fn directory_with_the_prefix_file_is_not_parsed_as_a_uri() {
@@ -363,17 +343,6 @@ mod tests {
                 statement.exists([]).unwrap();
                 assert_eq!(statement.get_status(rusqlite::StatementStatus::Run), run_count);
             }
-        }
-    }
-
-    #[test]
-    fn missing_ancestors_are_created_for_the_owner_only() {
-        let root = tempfile::tempdir().unwrap();
-        let directory = root.path().join("parent/store");
-        create_directory(&directory).unwrap();
-        create_directory(&directory).unwrap();
-        for path in directory.ancestors().take(2) {
-            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
         }
     }
 }

@@ -2,16 +2,16 @@
 //! reserve of disk space.
 
 pub mod database;
+mod directory;
 pub mod redo_log;
 pub mod reserve;
 pub mod schema;
 pub mod sqlite;
-mod verified_file;
 
+pub use directory::DataDirectory;
 use hoska_base::Error;
 use hoska_wire::codec;
 use serde::de::DeserializeOwned;
-pub use verified_file::VerifiedFile;
 
 /// Decodes a value that this device stored.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {

@@ -3,15 +3,13 @@
 //! It is a second SQLite database, so SQLite detects torn writes. Its rows are overwritten in
 //! place, and an append usually writes one small page.
 
-use std::path::Path;
-
 use bytes::Bytes;
 use const_format::formatcp;
 use hoska_group::DeviceId;
 use hoska_wire::{Envelope, codec};
 use rusqlite::Connection;
 
-use crate::{database, decode};
+use crate::{DataDirectory, database, decode};
 use hoska_base::model::Sequence;
 use hoska_base::{Error, ErrorCategory};
 
@@ -58,7 +56,11 @@ pub struct RedoLog {
 
 impl RedoLog {
     /// Opens or creates the log of a store whose committed feed ends at `sequence`.
-    pub fn open(directory: &Path, device: DeviceId, sequence: Sequence) -> Result<Self, Error> {
+    pub fn open(
+        directory: &DataDirectory,
+        device: DeviceId,
+        sequence: Sequence,
+    ) -> Result<Self, Error> {
         let mut log = Self { connection: None, device, next_slot: 0, event_count: 0 };
         let connection = match connect(directory) {
             Ok(connection) => connection,
@@ -132,11 +134,10 @@ impl RedoLog {
 }
 
 /// Needs free space only if the log does not exist yet.
-fn connect(directory: &Path) -> Result<Connection, Error> {
-    database::create_file(&directory.join(FILE_NAME))?;
+fn connect(directory: &DataDirectory) -> Result<Connection, Error> {
+    directory.create_file(FILE_NAME)?;
     let connection =
         database::open_file(directory, FILE_NAME, formatcp!("PRAGMA page_size = {PAGE_SIZE}"))?;
     connection.execute_batch(SCHEMA)?;
-    crate::sqlite::wrap_wal_methods(&connection);
     Ok(connection)
 }

@@ -3,19 +3,15 @@
 //! An allocated file holds the space, because other programs fill disks too. When free space is
 //! low, the file gives up what a commit needs, and takes back what is left after it.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
-use rustix::io::Errno;
 
-use crate::{database, sqlite};
+use crate::{DataDirectory, database, sqlite};
 use hoska_base::Error;
 use hoska_base::error::is_storage_full;
 use hoska_base::model::{MAX_ATTACHMENT_SIZE, MAX_COMPOSITION_SIZE};
+use hoska_base::platform::{File, OpenMode};
 
 const FILE_NAME: &str = "reserve";
 /// About 3,000 urgent messages with their acknowledgments, above [`DELETION_SIZE`].
@@ -67,9 +63,9 @@ pub struct Space {
 
 /// The reserve file of a store, and the limits of its size.
 pub struct Reserve {
-    database_path: PathBuf,
-    /// `None` if the store is not on a disk, or if the disk has no room for another file.
-    file: Option<File>,
+    directory: DataDirectory,
+    /// `None` if the platform has no file system, or if the disk has no room for another file.
+    file: Option<Box<dyn File>>,
     /// The limit for transactions that may not use the reserve.
     pub size_limit: Option<u64>,
     /// The limit including the reserve.
@@ -124,35 +120,44 @@ impl Space {
 
 impl Reserve {
     /// Frees the space that opening a closed store needs for its first checkpoint.
-    pub fn prepare_open(directory: &Path) -> Result<(), Error> {
-        let wal = directory.join(database::WAL_FILE_NAME).metadata();
-        Self::release_before_open(directory, wal.map_or(0, |wal| wal.len()) + SLACK_SIZE)
+    pub fn prepare_open(directory: &DataDirectory) -> Result<(), Error> {
+        let wal = directory.read_metadata(database::WAL_FILE_NAME);
+        Self::release_before_open(directory, wal.map_or(0, |wal| wal.length) + SLACK_SIZE)
     }
 
     /// Frees the space for migrating a store, until [`Self::open`].
-    pub fn prepare_migration(directory: &Path) -> Result<(), Error> {
+    pub fn prepare_migration(directory: &DataDirectory) -> Result<(), Error> {
         Self::release_before_open(directory, RESERVE_SIZE)
     }
 
-    fn release_before_open(directory: &Path, size: u64) -> Result<(), Error> {
-        let path = directory.join(FILE_NAME);
-        match File::options().write(true).open(&path).and_then(|file| release_space(&file, size)) {
+    fn release_before_open(directory: &DataDirectory, size: u64) -> Result<(), Error> {
+        if !directory.has_file_system() {
+            return Ok(());
+        }
+        let file = directory.open_file(FILE_NAME, OpenMode::Write);
+        match file.and_then(|file| release_space(&*file, size)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map_err(|source| Error::from_io(&path, source)),
+            result => result.map_err(|source| directory.convert_file_error(FILE_NAME, source)),
         }
     }
 
+    /// Returns whether the reserve of a closed store is allocated and unwritten. A copy of it has
+    /// either holes or written zeros.
+    pub fn is_preallocated(directory: &DataDirectory) -> io::Result<bool> {
+        let file = directory.open_file(FILE_NAME, OpenMode::Read)?;
+        let metadata = file.read_metadata()?;
+        Ok((1..=metadata.allocated_size).contains(&metadata.length) && file.is_unwritten())
+    }
+
     /// Opens and fills the reserve of the store that `connection` has locked.
-    pub fn open(directory: &Path, connection: &Connection) -> Result<Self, Error> {
-        let path = directory.join(FILE_NAME);
-        let mut options = File::options();
-        options.write(true).create(true).truncate(false).mode(0o600);
-        let file = match sqlite::is_on_disk(connection).then(|| options.open(&path)).transpose() {
+    pub fn open(directory: &DataDirectory, connection: &Connection) -> Result<Self, Error> {
+        let open_file = || directory.open_file(FILE_NAME, OpenMode::Create);
+        let file = match directory.has_file_system().then(open_file).transpose() {
             Err(error) if is_storage_full(&error) => None,
-            result => result.map_err(|source| Error::from_io(&path, source))?,
+            result => result.map_err(|source| directory.convert_file_error(FILE_NAME, source))?,
         };
         let mut reserve = Self {
-            database_path: directory.join(database::FILE_NAME),
+            directory: directory.clone(),
             file,
             size_limit: None,
             hard_size_limit: None,
@@ -169,40 +174,36 @@ impl Reserve {
 
     /// Returns whether less can be allocated than is reported as free. Measurements then allocate too.
     pub fn detect_quota(&mut self) -> bool {
-        let detect = |file| -> io::Result<bool> {
-            let expected_size = get_free_size(file)?.min(2 * RESERVE_SIZE);
+        let detect = |file: &dyn File| -> io::Result<bool> {
+            let expected_size = file.get_free_size()?.min(2 * RESERVE_SIZE);
             Ok(probe_free_size(file, expected_size)? + GRANULARITY < expected_size)
         };
-        let has_quota = self.file.as_ref().is_some_and(|file| detect(file).unwrap_or(false));
+        let has_quota = self.file.as_deref().is_some_and(|file| detect(file).unwrap_or(false));
         self.has_quota |= has_quota;
         has_quota
-    }
-
-    /// Returns the path of the database that the reserve belongs to.
-    pub fn get_database_path(&self) -> &Path {
-        &self.database_path
     }
 
     /// Measures the store, including the open transaction of `connection`.
     pub fn measure_space(&self, connection: &Connection) -> Result<Space, Error> {
         let store_size = database::get_size(connection)?;
-        let Some(file) = &self.file else {
+        let Some(file) = self.file.as_deref() else {
             return Ok(Space { store_size, free_size: u64::MAX, ..Space::default() });
         };
         let sealing_size = measure_sealing_size(connection)?;
         let measure = || {
+            let file_size = self.directory.read_metadata(database::FILE_NAME)?.length;
             Ok(Space {
                 store_size,
                 sealing_size,
-                checkpoint_size: store_size.saturating_sub(self.database_path.metadata()?.len()),
+                checkpoint_size: store_size.saturating_sub(file_size),
                 free_size: match self.has_quota {
                     true => probe_free_size(file, MAX_PROBED_SIZE)?,
-                    false => get_free_size(file)?,
+                    false => file.get_free_size()?,
                 },
-                reserved_size: get_allocated_size(file)?,
+                reserved_size: file.read_metadata()?.allocated_size,
             })
         };
-        measure().map_err(|source| Error::from_io(&self.database_path, source))
+        measure().map_err(|source| self.directory.convert_file_error(database::FILE_NAME, source))
     }
 
     /// Fails if the open transaction has grown the store into space that `priority` may not use.
@@ -253,12 +254,13 @@ impl Reserve {
     /// Frees the space for committing the open transaction and for a checkpoint, until
     /// [`Self::refill`]. It frees no more, because another program may take it meanwhile.
     pub fn release(&self, connection: &Connection) -> Result<(), Error> {
-        let Some(file) = &self.file else { return Ok(()) };
+        let Some(file) = self.file.as_deref() else { return Ok(()) };
         let mut size = self.measure_space(connection)?.checkpoint_size;
         if !connection.is_autocommit() {
             size += sqlite::measure_dirty_size(connection);
         }
-        release_space(file, size).map_err(|source| Error::from_io(&self.database_path, source))
+        release_space(file, size)
+            .map_err(|source| self.directory.convert_file_error(database::FILE_NAME, source))
     }
 
     /// Makes commits overwrite the pages that they free, which may have the plaintext of a draft,
@@ -274,8 +276,9 @@ impl Reserve {
 
     /// Returns whether the WAL takes more space than live commits leave in it.
     pub fn has_large_wal(&self) -> bool {
-        let path = self.database_path.with_file_name(database::WAL_FILE_NAME);
-        path.metadata().is_ok_and(|wal| wal.len() > GRANULARITY)
+        self.directory
+            .read_metadata(database::WAL_FILE_NAME)
+            .is_ok_and(|wal| wal.length > GRANULARITY)
     }
 
     /// Returns whether the file had its target size at the last measurement.
@@ -288,7 +291,9 @@ impl Reserve {
     pub fn refill(&mut self, connection: &Connection) -> Result<(), Error> {
         let previous_size = self.space.reserved_size;
         self.space = self.measure_space(connection)?;
-        let Some(file) = self.file.as_ref().filter(|_| !self.is_complete()) else { return Ok(()) };
+        let Some(file) = self.file.as_deref().filter(|_| !self.is_complete()) else {
+            return Ok(());
+        };
         if let Err(error) = resize_file(file, self.space.get_target_size(), previous_size) {
             tracing::debug!(%error, "cannot allocate the reserve");
         }
@@ -320,7 +325,7 @@ impl Drop for Reserve {
     /// Takes the slack back, or each start on a disk that keeps filling would cost that much.
     fn drop(&mut self) {
         let size = self.space.get_protected_size();
-        if let Some(file) = self.file.as_ref().filter(|_| !self.is_complete())
+        if let Some(file) = self.file.as_deref().filter(|_| !self.is_complete())
             && let Err(error) = resize_file(file, size, size)
         {
             tracing::debug!(%error, "cannot allocate the reserve");
@@ -344,63 +349,55 @@ fn measure_sealing_size(connection: &Connection) -> Result<u64, Error> {
     Ok(size.min(MAX_SEALED_SIZE) * 9 / 4 + growth / GRANULARITY * GRANULARITY)
 }
 
-fn get_free_size(file: &File) -> io::Result<u64> {
-    let statistics = fstatvfs(file)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-}
-
 /// Returns the free size up to `max_size`, by extending `file` and truncating it again.
-fn probe_free_size(file: &File, max_size: u64) -> io::Result<u64> {
-    let (length, reported_size) = (file.metadata()?.len(), get_free_size(file)?.min(max_size));
+fn probe_free_size(file: &dyn File, max_size: u64) -> io::Result<u64> {
+    let (length, reported_size) =
+        (file.read_metadata()?.length, file.get_free_size()?.min(max_size));
     let (mut size, mut step) = (0, reported_size);
     while size < reported_size && step >= SLACK_SIZE / 8 {
-        match fallocate(file, FallocateFlags::empty(), length + size, step) {
+        match file.allocate(length + size, step) {
             Ok(()) => size += step,
-            Err(Errno::NOSPC | Errno::DQUOT) => {}
+            Err(error) if is_storage_full(&error) => {}
             Err(_) => size = reported_size,
         }
         step /= 2;
     }
-    file.set_len(length).map(|()| size)
-}
-
-fn get_allocated_size(file: &File) -> io::Result<u64> {
-    Ok(file.metadata()?.blocks() * 512)
+    file.set_length(length).map(|()| size)
 }
 
 /// Shrinks `file` until `size` bytes and [`SLACK_SIZE`] are free, or until it is empty.
-fn release_space(file: &File, size: u64) -> io::Result<()> {
+fn release_space(file: &dyn File, size: u64) -> io::Result<()> {
     let missing_size =
         (size + SLACK_SIZE).saturating_sub(probe_free_size(file, size + SLACK_SIZE)?);
     if missing_size == 0 {
         return Ok(());
     }
-    file.set_len(file.metadata()?.len().saturating_sub(missing_size))?;
+    file.set_length(file.read_metadata()?.length.saturating_sub(missing_size))?;
     // A journaling file system reuses the blocks only once the truncation is committed.
-    file.sync_all()
+    file.sync()
 }
 
 /// Leaves [`SLACK_SIZE`] free, unless the file had that space before it was released.
-fn resize_file(file: &File, target_size: u64, previous_size: u64) -> io::Result<()> {
+fn resize_file(file: &dyn File, target_size: u64, previous_size: u64) -> io::Result<()> {
     let allocate = |size| allocate_file(file, size);
-    let max_size = probe_free_size(file, target_size)? + get_allocated_size(file)?;
+    let max_size = probe_free_size(file, target_size)? + file.read_metadata()?.allocated_size;
     // ext4 allocates what it can, which for the superuser is more than the free size. tmpfs
     // allocates all or nothing.
     let result =
         allocate(target_size + SLACK_SIZE).or_else(|_| allocate(max_size.min(target_size)));
-    let size = file.metadata()?.len();
-    file.set_len(size.saturating_sub(SLACK_SIZE).max(previous_size).min(size).min(target_size))?;
+    let size = file.read_metadata()?.length;
+    file.set_length(size.saturating_sub(SLACK_SIZE).max(previous_size).min(size).min(target_size))?;
     result
 }
 
 /// Extends `file` to `size` allocated bytes, by writing them on a file system without `fallocate`.
-fn allocate_file(file: &File, size: u64) -> io::Result<()> {
-    match fallocate(file, FallocateFlags::empty(), 0, size) {
-        Err(errno) if [Errno::OPNOTSUPP, Errno::NOTSUP].contains(&errno) => {}
-        result => return Ok(result?),
+fn allocate_file(file: &dyn File, size: u64) -> io::Result<()> {
+    match file.allocate(0, size) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+        result => return result,
     }
     let zeros = vec![0; SLACK_SIZE as usize];
-    (file.metadata()?.len()..size).step_by(zeros.len()).try_for_each(|offset| {
-        file.write_all_at(&zeros[..SLACK_SIZE.min(size - offset) as usize], offset)
+    (file.read_metadata()?.length..size).step_by(zeros.len()).try_for_each(|offset| {
+        file.write_at(&zeros[..SLACK_SIZE.min(size - offset) as usize], offset)
     })
 }

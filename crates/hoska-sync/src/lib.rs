@@ -45,7 +45,7 @@ use std::time::Duration;
 
 use hoska_wire::RelayEntry;
 
-pub use self::client::Client;
+pub use self::client::{Client, StepPhase};
 pub use self::connectivity::Connectivity;
 pub use self::waits::{Precondition, WaitCallback};
 

@@ -1,25 +1,20 @@
 //! Recognizes a store that was restored or copied. Its original may have run since, or still run.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
-use std::{fs, io};
+use std::time::Duration;
 
 use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 use rusqlite::Connection;
-use rustix::fs::SeekFrom;
-use rustix::io::Errno;
 
 use crate::Engine;
 use crate::commit::Migration;
 use crate::outbox::operation_states::IS_QUEUED;
 use hoska_base::model::{DeviceId, OperationId, Sequence};
 use hoska_base::{Error, ErrorCategory};
-use hoska_store::reserve::Priority;
-use hoska_store::{database, sqlite};
+use hoska_store::reserve::{Priority, Reserve};
+use hoska_store::{DataDirectory, database};
 
 /// More feed entries than an original can have added.
 const MIN_SEQUENCE_GAP: Sequence = 1 << 32;
@@ -38,26 +33,24 @@ type FileIdentity = (i64, Option<i64>);
 /// cancellation raises that count. Copying earlier files over the directory leaves the later name in
 /// place, or else replaces the file.
 pub(crate) struct Marker {
-    path: PathBuf,
+    directory: DataDirectory,
+    name: String,
     prefix: String,
     count: i64,
 }
 
 impl Marker {
     /// Opens the marker with the highest count, or creates one.
-    fn open(directory: &Path, device: DeviceId) -> Result<Self, Error> {
+    fn open(directory: &DataDirectory, device: DeviceId) -> Result<Self, Error> {
         let prefix = format!("{MARKER_PREFIX}{device}-");
-        let mut markers =
-            list_markers(directory, &prefix).map_err(|source| Error::from_io(directory, source))?;
-        let (count, path) =
-            markers.pop_last().unwrap_or_else(|| (0, directory.join(format!("{prefix}0"))));
-        let remove =
-            |path: &PathBuf| fs::remove_file(path).map_err(|source| Error::from_io(path, source));
-        if let Err(error) = database::create_file(&path).and(markers.values().try_for_each(remove))
+        let mut markers = list_markers(directory, &prefix)?;
+        let (count, name) = markers.pop_last().unwrap_or_else(|| (0, format!("{prefix}0")));
+        let remove = |name: &String| directory.remove_file(name);
+        if let Err(error) = directory.create_file(&name).and(markers.values().try_for_each(remove))
         {
             tracing::warn!(%error, "cannot create the marker of the data directory");
         }
-        Ok(Self { path, prefix, count })
+        Ok(Self { directory: directory.clone(), name, prefix, count })
     }
 
     /// Takes the store's count, which must be durable, so that a crash never leaves the marker ahead.
@@ -66,9 +59,9 @@ impl Marker {
         let count = query.query_row([], |row| row.get(0))?;
         if count > self.count {
             self.count = count;
-            let path = self.path.with_file_name(format!("{}{count}", self.prefix));
-            fs::rename(&self.path, &path).map_err(|source| Error::from_io(&path, source))?;
-            self.path = path;
+            let name = format!("{}{count}", self.prefix);
+            self.directory.rename_file(&self.name, &name)?;
+            self.name = name;
         }
         Ok(())
     }
@@ -78,11 +71,7 @@ impl Engine {
     /// Treats the store as restored if it was last opened in another file, or if a later state of it
     /// was opened in this directory. Call it first. `may_be_overwritten` is the result of
     /// [`has_earlier_modification_times`] from before the store was opened.
-    pub(crate) fn detect_copy(
-        &mut self,
-        directory: &Path,
-        may_be_overwritten: bool,
-    ) -> Result<(), Error> {
+    pub(crate) fn detect_copy(&mut self, may_be_overwritten: bool) -> Result<(), Error> {
         let query = "SELECT inode, created_ns, marker_created_ns, open_count FROM store_file";
         let (inode, created_ns, marker_created_ns, open_count): (
             Option<i64>,
@@ -97,8 +86,9 @@ impl Engine {
             Some((stored, actual)) => stored == actual,
             None => inode == Some(identity.0),
         };
-        let marker = Marker::open(directory, self.memory.secrets.id())?;
-        let marker_birth = marker.path.metadata().ok().and_then(|it| get_birth_time(&it));
+        let marker = Marker::open(&self.directory, self.memory.secrets.id())?;
+        let marker_birth =
+            self.directory.read_metadata(&marker.name).ok().and_then(|it| it.created_ns);
         // A new marker has the count 0. A staged store has left its first one behind.
         let marker_created_ns = marker_created_ns.filter(|_| marker.count > 0);
         let is_migrated: bool =
@@ -230,57 +220,35 @@ impl Engine {
         Ok(self.connection.query_row(query, [], |row| row.get(0))?)
     }
 
-    /// Returns `None` for the simulator's stores, which are in no file.
+    /// Returns `None` on a platform without a file system.
     fn read_file_identity(&self) -> Result<Option<FileIdentity>, Error> {
-        if !sqlite::is_on_disk(&self.connection) {
+        if !self.directory.has_file_system() {
             return Ok(None);
         }
-        let path = self.reserve.get_database_path();
-        let metadata = path.metadata().map_err(|source| Error::from_io(path, source))?;
-        Ok(Some((metadata.ino().cast_signed(), get_birth_time(&metadata))))
+        let metadata = self.directory.read_metadata(database::FILE_NAME);
+        let metadata = metadata
+            .map_err(|source| self.directory.convert_file_error(database::FILE_NAME, source))?;
+        Ok(Some((metadata.inode.cast_signed(), metadata.created_ns)))
     }
 }
 
 /// Returns whether the inode of each database file in `directory` has changed since any was modified.
 /// Overwriting them with a tool that preserves times has that effect, and so have `chmod` and `chown`.
 /// Only those leave the reserve allocated and unwritten.
-pub(crate) fn has_earlier_modification_times(directory: &Path) -> bool {
-    let paths = [database::FILE_NAME, database::WAL_FILE_NAME].map(|name| directory.join(name));
-    let files = Vec::from_iter(paths.iter().flat_map(fs::metadata));
-    let changed_seconds = files.iter().map(MetadataExt::ctime).min();
-    changed_seconds > files.iter().map(MetadataExt::mtime).max()
-        && !is_preallocated(&directory.join("reserve")).unwrap_or(false)
-}
-
-/// A copy of a preallocated file has either holes or written zeros.
-fn is_preallocated(path: &Path) -> io::Result<bool> {
-    let file = fs::File::open(path)?;
-    let metadata = file.metadata()?;
-    Ok((1..=metadata.blocks() * 512).contains(&metadata.len())
-        && rustix::fs::seek(&file, SeekFrom::Data(0)) == Err(Errno::NXIO))
+pub(crate) fn has_earlier_modification_times(directory: &DataDirectory) -> bool {
+    let names = [database::FILE_NAME, database::WAL_FILE_NAME];
+    let files = Vec::from_iter(names.iter().flat_map(|name| directory.read_metadata(name)));
+    let changed_seconds = files.iter().map(|file| file.changed_seconds).min();
+    changed_seconds > files.iter().map(|file| file.modified_seconds).max()
+        && !Reserve::is_preallocated(directory).unwrap_or(false)
 }
 
 fn convert_to_seconds(unix_ns: i64) -> u64 {
     Duration::from_nanos(unix_ns.unsigned_abs()).as_secs()
 }
 
-fn get_birth_time(metadata: &fs::Metadata) -> Option<i64> {
-    // Other systems copy the time of birth with a file.
-    let birth = metadata.created().ok().filter(|_| cfg!(target_os = "linux"))?;
-    let age = birth.duration_since(UNIX_EPOCH).ok().filter(|age| !age.is_zero())?;
-    Some(age.as_nanos() as i64)
-}
-
 /// Returns the markers in `directory` whose names start with `prefix`, by their count.
-fn list_markers(directory: &Path, prefix: &str) -> io::Result<BTreeMap<i64, PathBuf>> {
-    let mut markers = BTreeMap::new();
-    for entry in Path::new(".").join(directory).read_dir()? {
-        let entry = entry?;
-        let count = entry
-            .file_name()
-            .to_str()
-            .and_then(|name| name.strip_prefix(prefix)?.parse::<i64>().ok());
-        markers.extend(count.map(|count| (count, entry.path())));
-    }
-    Ok(markers)
+fn list_markers(directory: &DataDirectory, prefix: &str) -> Result<BTreeMap<i64, String>, Error> {
+    let parse_name = |name: String| Some((name.strip_prefix(prefix)?.parse().ok()?, name));
+    Ok(directory.list_files()?.into_iter().filter_map(parse_name).collect())
 }

@@ -39,7 +39,7 @@ pub struct BackupRecipient(Box<dyn age::Recipient + Send>);
 
 impl BackupRecipient {
     #[expect(deprecated, reason = "the recovery key has no post-quantum form")]
-    pub fn from_log(log: &UserLog) -> Result<Self, Error> {
+    pub(super) fn from_log(log: &UserLog) -> Result<Self, Error> {
         let key = log.get_recovery_agreement_key().ok_or("the recovery key is invalid");
         let recipient = key.and_then(|key| {
             bech32_encode(Hrp::parse_unchecked("age"), &key).parse::<x25519::Recipient>()
@@ -47,7 +47,7 @@ impl BackupRecipient {
         Ok(Self(Box::new(recipient.map_err(Error::from_corruption)?)))
     }
 
-    pub fn from_passphrase(passphrase: String) -> Result<Self, Error> {
+    pub(super) fn from_passphrase(passphrase: String) -> Result<Self, Error> {
         check_length("passphrase", passphrase.len(), MAX_PASSPHRASE_LENGTH)?;
         // `hoska restore` reads one line.
         if passphrase.trim().is_empty() || passphrase.contains(['\r', '\n']) {
@@ -58,6 +58,7 @@ impl BackupRecipient {
         Ok(Self(Box::new(recipient)))
     }
 
+    /// Returns a writer that encrypts into `output`.
     pub fn wrap_output<W: Write>(&self, output: W) -> io::Result<StreamWriter<W>> {
         let recipients = std::iter::once(&*self.0 as &dyn age::Recipient);
         Encryptor::with_recipients(recipients).map_err(io::Error::other)?.wrap_output(output)

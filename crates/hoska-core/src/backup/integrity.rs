@@ -1,27 +1,13 @@
 //! Finds damage in a store before a backup copies it, and after a restore.
 
-use std::fmt::Write;
-use std::os::unix::ffi::OsStrExt;
-use std::path::{self, Path};
-
 use hoska_wire::EventId;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 
 use crate::events::damage::is_damaged;
 use hoska_base::Error;
 
 /// A later check finds the rest.
 const MAX_DAMAGED_COUNT: usize = 1024;
-
-/// Checks the database file at `path`, which must not change meanwhile, through a connection of its
-/// own. That ignores the WAL and takes no lock, and SQLite keeps the locks of the engine's.
-pub(super) fn check_snapshot(path: &Path) -> Result<Vec<EventId>, Error> {
-    let path = path::absolute(path).map_err(|source| Error::from_io(path, source))?;
-    let mut uri = String::from("file:");
-    path.as_os_str().as_bytes().iter().for_each(|byte| _ = write!(uri, "%{byte:02x}"));
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    check_integrity(&Connection::open_with_flags(uri + "?immutable=1", flags)?)
-}
 
 /// Fails if the database's structure is damaged, and lists the first settled or held events that do
 /// not match their IDs.

@@ -8,32 +8,31 @@ mod encryption;
 mod integrity;
 mod restore;
 
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::Path;
 use std::sync::Arc;
 
 use hoska_wire::EventId;
 
-pub(crate) use self::encryption::BackupRecipient;
-pub use self::encryption::BackupSecret;
+pub use self::encryption::{BackupRecipient, BackupSecret};
 use crate::Engine;
 use hoska_base::Error;
-use hoska_store::VerifiedFile;
-use hoska_store::database;
+use hoska_base::platform::{File, OpenMode};
 use hoska_store::database::FILE_NAME;
+use hoska_store::{DataDirectory, database};
 
-const BACKUP_FILE_NAME: &str = "device.db.age";
+/// The encrypted database in the directory of a backup.
+pub const BACKUP_FILE_NAME: &str = "device.db.age";
 const CHUNK_SIZE: u64 = 1 << 20;
 const HAS_RECOVERY_KEY: &str = "the store has the recovery key until the first sync after a recovery \
     or reset; connect first, or make the backup without a passphrase";
 
 /// The engine's side of backups.
+#[derive(Default)]
 pub(super) struct BackupSource {
-    path: PathBuf,
     /// Closing any descriptor of the database releases this process's lock on it, so this one stays
     /// open until the connection has closed.
-    file: Option<File>,
+    file: Option<Box<dyn File>>,
     /// Has a second owner while a [`Snapshot`] exists.
     lease: Arc<()>,
 }
@@ -41,7 +40,7 @@ pub(super) struct BackupSource {
 /// Keeps the database file unchanged until its last clone is dropped.
 #[derive(Clone)]
 pub struct Snapshot {
-    path: PathBuf,
+    directory: DataDirectory,
     _lease: Arc<()>,
 }
 
@@ -49,23 +48,19 @@ impl Snapshot {
     /// Reads the whole snapshot without the engine. It fails if the database is damaged, and lists
     /// damaged events.
     pub fn check_integrity(&self) -> Result<Vec<EventId>, Error> {
-        integrity::check_snapshot(&self.path)
+        integrity::check_integrity(&self.directory.open_immutable_database(FILE_NAME)?)
     }
 }
 
 impl BackupSource {
-    pub fn new(directory: &Path) -> Self {
-        Self { path: directory.join(FILE_NAME), file: None, lease: Arc::default() }
-    }
-
     pub fn is_in_use(&self) -> bool {
         Arc::strong_count(&self.lease) > 1
     }
 
-    fn read_chunk(&mut self, offset: u64) -> io::Result<Vec<u8>> {
+    fn read_chunk(&mut self, directory: &DataDirectory, offset: u64) -> io::Result<Vec<u8>> {
         let file = match &mut self.file {
             Some(file) => file,
-            empty => empty.insert(File::open(&self.path)?),
+            empty => empty.insert(directory.open_file(FILE_NAME, OpenMode::Read)?),
         };
         let mut chunk = Vec::with_capacity(CHUNK_SIZE as usize);
         file.seek(SeekFrom::Start(offset))?;
@@ -79,7 +74,7 @@ impl Engine {
     /// copy that leaves the device, use `Device::create_backup`.
     pub fn copy_store(&mut self, directory: &Path) -> Result<(), Error> {
         self.commit_deferred()?;
-        database::copy(&self.connection, directory)
+        database::copy(&self.connection, &self.directory.with_path(directory))
     }
 
     /// Returns the recipient to which a backup is encrypted: `passphrase`, or else the recovery key.
@@ -109,43 +104,15 @@ impl Engine {
         }
         self.commit_deferred()?;
         self.truncate_wal()?;
-        let BackupSource { path, lease, .. } = &self.backup_source;
-        let snapshot = Snapshot { path: path.clone(), _lease: Arc::clone(lease) };
+        let lease = Arc::clone(&self.backup_source.lease);
+        let snapshot = Snapshot { directory: self.directory.clone(), _lease: lease };
         self.tune_store(0)?;
         Ok(snapshot)
     }
 
     /// Returns the bytes at `offset`, which are empty at the end.
     pub fn read_snapshot(&mut self, _: &Snapshot, offset: u64) -> Result<Vec<u8>, Error> {
-        let chunk = self.backup_source.read_chunk(offset);
-        chunk.map_err(|source| Error::from_io(&self.backup_source.path, source))
-    }
-}
-
-/// Encrypts the chunks of a snapshot into a file in `directory`.
-pub fn write_backup(
-    recipient: &BackupRecipient,
-    directory: &Path,
-    mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, Error>,
-) -> Result<(), Error> {
-    let path = directory.join(BACKUP_FILE_NAME);
-    // Beside a store that is not encrypted, the directory would only seem protected.
-    database::check_absent(directory)?;
-    if path.exists() {
-        return Err(Error::BackupExists(directory.to_owned()));
-    }
-    let convert_error = |source| Error::from_io(directory, source);
-    database::create_directory(directory).map_err(convert_error)?;
-    let mut writer = VerifiedFile::create(&path)
-        .and_then(|file| recipient.wrap_output(file))
-        .map_err(convert_error)?;
-    let mut size = 0;
-    loop {
-        let chunk = read_chunk(size)?;
-        if chunk.is_empty() {
-            return writer.finish().and_then(|file| file.commit(false)).map_err(convert_error);
-        }
-        size += chunk.len() as u64;
-        writer.write_all(&chunk).map_err(convert_error)?;
+        let chunk = self.backup_source.read_chunk(&self.directory, offset);
+        chunk.map_err(|source| self.directory.convert_file_error(FILE_NAME, source))
     }
 }

@@ -8,7 +8,7 @@ use hoska_group::{Message, MessageBatch, Rejection};
 use hoska_wire::Envelope;
 
 use crate::groups::keyring::ReadKey;
-use hoska_base::thread_pool::POOL;
+use hoska_base::thread_pool::LazyPool;
 
 /// Batch verification costs less per signature up to about this size.
 const MAX_CHUNK_LENGTH: usize = 512;
@@ -27,8 +27,8 @@ pub struct Unverified {
 pub type Verdicts = (Vec<Unverified>, Vec<Result<Message, Rejection>>);
 
 /// A queue of messages whose verdicts are returned in the order of submission.
-#[derive(Default)]
 pub struct Verifier {
+    pool: LazyPool,
     jobs: VecDeque<(Arc<Job>, mpsc::Receiver<Verdicts>)>,
     waiting: Vec<Unverified>,
 }
@@ -47,6 +47,10 @@ impl Job {
 }
 
 impl Verifier {
+    pub fn new(pool: LazyPool) -> Self {
+        Self { pool, jobs: VecDeque::new(), waiting: Vec::new() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty() && self.waiting.is_empty()
     }
@@ -68,7 +72,7 @@ impl Verifier {
             self.submit_chunk();
         }
         let (oldest, receiver) = self.jobs.pop_front()?;
-        if POOL.as_ref().is_none_or(|pool| pool.current_num_threads() < SUFFICIENT_THREAD_COUNT) {
+        if self.pool.get().is_none_or(|pool| pool.current_num_threads() < SUFFICIENT_THREAD_COUNT) {
             for job in [&oldest].into_iter().chain(self.jobs.iter().map(|(job, _)| job)) {
                 job.run_once();
                 if let Ok(verdicts) = receiver.try_recv() {
@@ -81,7 +85,7 @@ impl Verifier {
 
     fn compute_chunk_length(&self) -> usize {
         // Without a pool, short chunks only cost more.
-        if !self.jobs.is_empty() && POOL.is_none() {
+        if !self.jobs.is_empty() && self.pool.get().is_none() {
             return MAX_CHUNK_LENGTH;
         }
         MAX_CHUNK_LENGTH.min((self.jobs.len() + 2) * CHUNK_LENGTH_STEP)
@@ -91,7 +95,7 @@ impl Verifier {
         let (sender, receiver) = mpsc::sync_channel(1);
         let job = Arc::new(Job(Mutex::new(Some((std::mem::take(&mut self.waiting), sender)))));
         self.jobs.push_back((job.clone(), receiver));
-        if let Some(pool) = &*POOL {
+        if let Some(pool) = self.pool.get() {
             pool.spawn_fifo(move || job.run_once());
         }
     }

@@ -30,7 +30,7 @@ impl Engine {
     }
 
     /// Returns whether the device may fetch files for other devices without displacing its own messages.
-    pub fn has_space_for_others(&self) -> bool {
+    pub(crate) fn has_space_for_others(&self) -> bool {
         // The fetches for LAN peers that are in progress can add 64 MiB.
         const MIN_FREE_SIZE: u64 = 96 << 20;
         self.reserve.measure_space(&self.connection).is_ok_and(|space| {

@@ -34,14 +34,14 @@ impl Engine {
     /// Rewrites a store that was created in format version 1. Without the space for that, it can
     /// only reuse its unused pages.
     pub(crate) fn enable_shrinking(&mut self) -> Result<(), Error> {
-        database::remove_rewrite_copy(self.reserve.get_database_path())?;
+        database::remove_rewrite_copy(&self.directory)?;
         let space = self.reserve.measure_space(&self.connection)?;
         let used_size = space.store_size - database::get_unused_size(&self.connection)?;
         // One copy is a temporary file, and one is in the WAL.
         if database::can_shrink(&self.connection)? || !space.has_free_size(2 * used_size) {
             return Ok(());
         }
-        match database::rewrite(&mut self.connection, self.reserve.get_database_path()) {
+        match database::rewrite(&self.directory, &mut self.connection) {
             Err(error) if error.category() != ErrorCategory::StorageFull => {
                 Err(self.sync_state.record_failure(error))
             }

@@ -9,10 +9,10 @@ use std::time::Duration;
 use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
 use tokio::sync::mpsc;
 
-use hoska_sync::lan::Peers;
+use hoska_core::{DeviceCore, Input};
 
 const SERVICE_TYPE: &str = "_hoska._tcp.local.";
-/// Bounds the memory that unauthenticated announcements take. [`Peers`] bounds their dials.
+/// Bounds the memory that unauthenticated announcements take. The core bounds their dials.
 const MAX_SERVICE_COUNT: usize = 1024;
 /// From this many expired services on, each new one displaces the oldest of them.
 const EXPIRED_SERVICE_COUNT: usize = 32;
@@ -27,7 +27,7 @@ pub(super) struct Discovery {
     services: Arc<Mutex<Services>>,
     /// Signals that `services` may have other addresses.
     changes: mpsc::Receiver<()>,
-    /// Those that [`Peers`] has been given.
+    /// Those that the core has been given.
     addresses: BTreeSet<String>,
 }
 
@@ -58,12 +58,14 @@ impl Discovery {
         Ok(discovery)
     }
 
-    /// Makes `peers` dial the devices that have appeared.
-    pub fn poll_events(&mut self, context: &mut Context<'_>, peers: &mut Peers) {
+    /// Makes `core` dial the devices that have appeared.
+    pub fn poll_events(&mut self, context: &mut Context<'_>, core: &mut DeviceCore) {
         while let Poll::Ready(Some(())) = self.changes.poll_recv(context) {
             let addresses = lock_services(&self.services).list_addresses();
-            self.addresses.difference(&addresses).for_each(|address| peers.remove_address(address));
-            addresses.iter().for_each(|address| peers.add_address(address.clone()));
+            let removed =
+                self.addresses.difference(&addresses).map(|it| Input::PeerAddressRemoved(it));
+            let added = addresses.iter().map(|it| Input::PeerAddressAdded(it));
+            removed.chain(added).for_each(|input| core.handle_input(input));
             self.addresses = addresses;
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hoska_net::tls;
 use hoska_wire::signature::SigningKey;
@@ -15,9 +15,8 @@ use super::StartError;
 use super::connector::Connector;
 use super::discovery::Discovery;
 use super::sockets::{SecureStream, SocketEvent, Sockets};
-use hoska_core::Engine;
-use hoska_sync::Time;
-use hoska_sync::lan::{LAN_PROTOCOL, PeerIdentity, Peers};
+use hoska_core::{DeviceCore, Input, Remote};
+use hoska_sync::lan::{LAN_PROTOCOL, PeerIdentity};
 
 /// Labels the TLS exporter (RFC 8446, section 7.5) from which topic tags derive.
 const BINDING_LABEL: &[u8] = b"EXPORTER-hoska v1 lan binding";
@@ -38,18 +37,17 @@ pub struct LanOptions {
 }
 
 pub(super) struct Lan {
-    pub peers: Peers,
     pub listen_address: Option<SocketAddr>,
-    sockets: Sockets,
+    pub sockets: Sockets,
     listener: Option<(TcpListener, TlsAcceptor)>,
-    accept_retry_time: Option<Time>,
+    pub accept_retry_time: Option<Instant>,
     discovery: Option<Discovery>,
 }
 
 impl Lan {
     /// Call it inside the writer's runtime. Returns `None` if `options` enable nothing.
     pub fn start(
-        options: LanOptions,
+        options: &LanOptions,
         connector: Arc<dyn Connector>,
         key: SigningKey,
     ) -> Result<Option<Self>, StartError> {
@@ -58,8 +56,6 @@ impl Lan {
         if requested_address.is_none() && options.peer_addresses.is_empty() {
             return Ok(None);
         }
-        let mut peers = Peers::new(rand::random());
-        options.peer_addresses.into_iter().for_each(|address| peers.add_address(address));
         let listen = |address| {
             let listener = std::net::TcpListener::bind(address)?;
             listener.set_nonblocking(true)?;
@@ -74,43 +70,31 @@ impl Lan {
             listen_address.filter(|_| options.discover).map(Discovery::start).transpose();
         let discovery = discovery.map_err(|error| StartError::Discovery(error.to_string()))?;
         let sockets = Sockets::new(connector, key);
-        Ok(Some(Self {
-            peers,
-            listen_address,
-            sockets,
-            listener,
-            accept_retry_time: None,
-            discovery,
-        }))
+        Ok(Some(Self { listen_address, sockets, listener, accept_retry_time: None, discovery }))
     }
 
-    pub fn get_deadline(&self) -> Option<Time> {
-        self.peers.get_deadline().into_iter().chain(self.accept_retry_time).min()
-    }
-
-    /// Does one bounded amount of work, and returns whether more input is available.
-    pub fn poll_step(&mut self, context: &mut Context<'_>, engine: &mut Engine, now: Time) -> bool {
-        self.accept_connections(context, now);
+    /// Passes a bounded amount of input to `core`, and returns whether more is available.
+    pub fn read_input(&mut self, context: &mut Context<'_>, core: &mut DeviceCore) -> bool {
+        self.accept_connections(context, core);
         if let Some(discovery) = &mut self.discovery {
-            discovery.poll_events(context, &mut self.peers);
+            discovery.poll_events(context, core);
         }
-        let has_more_input = self.sockets.poll_sockets(context, |connection, event| match event {
+        self.sockets.poll_sockets(context, |id, event| match event {
             // Without an identity the connection is never used, and times out.
             SocketEvent::Connected(stream) => {
                 if let Some(identity) = get_identity(stream) {
-                    self.peers.handle_connected(connection, identity, engine);
+                    core.handle_input(Input::PeerConnected(id, identity));
                 }
             }
-            SocketEvent::Bytes(bytes) => self.peers.handle_bytes(connection, bytes, now),
+            SocketEvent::Bytes(bytes) => core.handle_input(Input::Bytes(Remote::Peer, id, bytes)),
             SocketEvent::Closed(error) => {
-                self.peers.handle_closed(connection, &error.to_string(), now)
+                core.handle_input(Input::Closed(Remote::Peer, id, &error.to_string()))
             }
-        });
-        engine.serve_peers(|engine| self.peers.step(engine, &mut self.sockets, now));
-        has_more_input
+        })
     }
 
-    fn accept_connections(&mut self, context: &mut Context<'_>, now: Time) {
+    fn accept_connections(&mut self, context: &mut Context<'_>, core: &mut DeviceCore) {
+        let now = Instant::now();
         self.accept_retry_time = self.accept_retry_time.filter(|time| *time > now);
         while let Some((listener, acceptor)) = &self.listener
             && self.accept_retry_time.is_none()
@@ -118,7 +102,7 @@ impl Lan {
         {
             match result.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
                 Ok(stream) => {
-                    if let Some(connection) = self.peers.accept_connection(now) {
+                    if let Some(connection) = core.accept_peer() {
                         self.sockets.accept(connection, acceptor, Box::new(stream));
                     }
                 }

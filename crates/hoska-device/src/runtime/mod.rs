@@ -1,8 +1,7 @@
-//! Runs an [`Engine`] and its [`Client`](hoska_sync::Client) on one thread with real sockets.
+//! Runs a [`DeviceCore`](hoska_core::DeviceCore) on one thread with real sockets.
 
-mod clock;
+mod backup;
 mod connector;
-mod delayed_replies;
 mod discovery;
 mod lan;
 mod progress;
@@ -19,17 +18,17 @@ use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::backup::write_backup;
 pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
 pub use self::lan::LanOptions;
 pub use self::recovery::look_up_recovered_user;
 use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
-use self::writer::{Command, Reply, Writer};
+use self::writer::{Request, Writer};
 use hoska_base::Error;
 use hoska_base::model::{
     DeviceId, EventId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId,
 };
-use hoska_core::Engine;
-use hoska_core::backup::write_backup;
+use hoska_core::{Command, Engine, Reply};
 use hoska_sync::store::LookupOutcomes;
 use hoska_sync::{Connectivity, Precondition};
 
@@ -85,7 +84,7 @@ pub enum StartError {
 /// futures of this type work on any executor.
 #[derive(Clone)]
 pub struct Device {
-    commands: mpsc::Sender<Command>,
+    commands: mpsc::Sender<Request>,
     feed_sequence: watch::Receiver<Sequence>,
     connectivity: watch::Receiver<Connectivity>,
 }
@@ -105,12 +104,12 @@ impl Device {
         operation: impl FnOnce(&mut Engine) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (sender, receiver) = oneshot::channel();
-        let call = Box::new(move |engine: &mut Engine| -> Reply {
+        let call = Box::new(move |engine: &mut Engine| -> Option<Reply> {
             let result = operation(engine);
             // A caller that has gone needs no result.
-            Box::new(move || drop(sender.send(result)))
+            Some(Box::new(move || drop(sender.send(result))))
         });
-        self.commands.send(Command::Call(call)).await.map_err(|_| Error::Stopped)?;
+        self.send_command(Command::Call(call)).await?;
         receiver.await.map_err(|_| Error::Stopped)?
     }
 
@@ -307,7 +306,7 @@ impl Device {
     /// Changes [`DeviceOptions::low_power`]. Turning it off checks the connections at once.
     pub async fn set_low_power(&self, is_low_power: bool) -> Result<(), Error> {
         let command = Command::SetLowPower(is_low_power);
-        self.commands.send(command).await.map_err(|_| Error::Stopped)?;
+        self.send_command(command).await?;
         // Commands run in order, so the connectivity has changed when this call returns.
         self.call(|_| Ok(())).await
     }
@@ -320,7 +319,7 @@ impl Device {
     /// Completes the queued calls, closes the connections and waits until the store is unlocked.
     pub async fn shutdown(&self) {
         // Sending fails only if the writer has already stopped.
-        let _ = self.commands.send(Command::Stop).await;
+        let _ = self.commands.send(Request::Stop).await;
         self.wait_for_stop().await;
     }
 
@@ -346,13 +345,17 @@ impl Device {
         Ok(())
     }
 
+    async fn send_command(&self, command: Command<'static>) -> Result<(), Error> {
+        self.commands.send(Request::Command(command)).await.map_err(|_| Error::Stopped)
+    }
+
     async fn wait_for_precondition(
         &self,
         precondition: Precondition,
     ) -> Result<LookupOutcomes, Error> {
         let (sender, receiver) = oneshot::channel();
         let wait = Command::Wait(precondition, Box::new(|outcomes| drop(sender.send(outcomes))));
-        self.commands.send(wait).await.map_err(|_| Error::Stopped)?;
+        self.send_command(wait).await?;
         receiver.await.map_err(|_| Error::Stopped)
     }
 }

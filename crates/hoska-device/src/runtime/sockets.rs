@@ -1,4 +1,4 @@
-//! The TLS connections behind a [`Transport`].
+//! The TLS connections of a device.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,8 +16,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::{ConnectFuture, Connector, Stream};
 use super::progress::ProgressStream;
+use hoska_sync::ConnectionId;
 use hoska_sync::lan::LAN_PROTOCOL;
-use hoska_sync::{ConnectionId, Transport};
 
 /// The most bytes read from one connection between two commits. The rest stays in the socket, which
 /// applies backpressure to the sender.
@@ -138,6 +138,32 @@ impl Sockets {
         );
     }
 
+    pub fn connect(&mut self, connection: ConnectionId, target: &(impl Target + ?Sized)) {
+        let connector = TlsConnector::from(target.build_config(&self.credential_key));
+        let dial = self.connector.connect(target.address());
+        self.insert_socket(
+            connection,
+            Socket::Dialing(dial, connector, target.address().to_owned()),
+        );
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        let Some(Socket::Open(open)) = self.sockets.get_mut(&connection) else { return };
+        let result = if open.output.len() > MAX_OUTPUT_LENGTH {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            open.output.extend_from_slice(bytes);
+            open.flush_output(&mut Context::from_waker(&self.waker))
+        };
+        if let Err(error) = result {
+            self.insert_socket(connection, Socket::Failed(error));
+        }
+    }
+
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.sockets.remove(&connection);
+    }
+
     fn insert_socket(&mut self, connection: ConnectionId, socket: Socket) {
         self.sockets.insert(connection, socket);
         self.waker.wake_by_ref();
@@ -212,34 +238,6 @@ impl Target for str {
     }
 }
 
-impl<T: Target + ?Sized> Transport<T> for Sockets {
-    fn connect(&mut self, connection: ConnectionId, target: &T) {
-        let connector = TlsConnector::from(target.build_config(&self.credential_key));
-        let dial = self.connector.connect(target.address());
-        self.insert_socket(
-            connection,
-            Socket::Dialing(dial, connector, target.address().to_owned()),
-        );
-    }
-
-    fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {
-        let Some(Socket::Open(open)) = self.sockets.get_mut(&connection) else { return };
-        let result = if open.output.len() > MAX_OUTPUT_LENGTH {
-            Err(io::ErrorKind::TimedOut.into())
-        } else {
-            open.output.extend_from_slice(bytes);
-            open.flush_output(&mut Context::from_waker(&self.waker))
-        };
-        if let Err(error) = result {
-            self.insert_socket(connection, Socket::Failed(error));
-        }
-    }
-
-    fn close(&mut self, connection: ConnectionId) {
-        self.sockets.remove(&connection);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Mutex;
@@ -283,7 +281,7 @@ mod tests {
         assert!(poll_events(&mut server).is_empty());
         assert_eq!(poll_events(&mut client), ["connected"]);
 
-        Transport::<str>::send(&mut client, connection, b"hello");
+        client.send(connection, b"hello");
         assert!(poll_events(&mut server).is_empty());
         poll_events(&mut client);
         assert_eq!(poll_events(&mut server), ["connected"]);

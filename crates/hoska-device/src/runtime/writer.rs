@@ -1,4 +1,4 @@
-//! The writer thread: interleaves calls, arrivals and cascade batches on one [`Engine`].
+//! The writer thread: drives a [`DeviceCore`] with a command queue, sockets and a timer.
 
 use std::future::poll_fn;
 use std::io;
@@ -9,33 +9,20 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Sleep;
 
-use super::clock::Clock;
-use super::delayed_replies::DelayedReplies;
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
 use hoska_base::Error;
 use hoska_base::model::Sequence;
-use hoska_core::{Committed, Engine, GroupCommitter};
+use hoska_core::{Command, CoreOptions, DeviceCore, Engine, Input, Output, Remote};
+use hoska_sync::Connectivity;
 use hoska_sync::store::SyncStore;
-use hoska_sync::{Client, Connectivity, Precondition, WaitCallback};
 
 /// The number of calls that may wait for the writer before further callers are suspended.
 const COMMAND_QUEUE_LENGTH: usize = 256;
 
-/// Queued calls, and then pending work, may run this long before the sockets get their turn.
-const MIN_BUDGET: Duration = Duration::from_millis(20);
-
-/// Every kind of work is meant to be bounded far below this.
-const SLOW_ITERATION: Duration = Duration::from_secs(1);
-
-/// Passes the result of a call to its caller.
-pub(super) type Reply = Box<dyn FnOnce()>;
-
-pub(super) enum Command {
-    Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
-    Wait(Precondition, WaitCallback),
-    SetLowPower(bool),
+pub(super) enum Request {
+    Command(Command<'static>),
     Stop,
 }
 
@@ -50,19 +37,12 @@ enum QueueState {
 }
 
 pub(super) struct Writer {
-    engine: Engine,
-    client: Client,
+    core: DeviceCore,
     sockets: Sockets,
     lan: Option<Lan>,
-    clock: Clock,
-    committer: GroupCommitter,
-    delayed_replies: DelayedReplies,
-    /// What the last iteration spent outside calls. Calls get as much, so a backlog or a slow disk
-    /// cannot starve them.
-    call_budget: Duration,
-    commands: mpsc::Receiver<Command>,
+    commands: mpsc::Receiver<Request>,
     connectivity: watch::Sender<Connectivity>,
-    /// Dropped after `engine`, so that a closed channel implies an unlocked store.
+    /// Dropped after `core`, so that a closed channel implies an unlocked store.
     feed_sequence: watch::Sender<Sequence>,
 }
 
@@ -80,7 +60,7 @@ impl Writer {
             match started {
                 Ok((runtime, writer, device)) => {
                     drop(result_sender.send(Ok(device)));
-                    // The budgets of this module replace tokio's, which would truncate batches.
+                    // The budgets of the core replace tokio's, which would truncate batches.
                     let run = tokio::task::coop::unconstrained(writer.run());
                     if let Err(error) = runtime.block_on(run) {
                         tracing::error!(%error, "the device has stopped, because a commit failed");
@@ -94,28 +74,25 @@ impl Writer {
         result_receiver.recv().map_err(|error| StartError::Thread(io::Error::other(error)))?
     }
 
-    fn new(mut engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
-        engine.enable_monotonic_clock();
-        let DeviceOptions { offline, low_power, connector, lan } = options;
+    fn new(engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
+        let DeviceOptions { offline, low_power, connector, lan: lan_options } = options;
         let key = engine.get_network().credential.key.clone();
-        let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        let mut client = Client::new(&engine, rand::random());
-        client.set_offline(offline);
-        client.set_low_power(low_power);
-        engine.set_relays_unreachable(offline);
-        let writer = Self {
-            client,
-            sockets: Sockets::new(connector.clone(), key.clone()),
-            lan: Lan::start(lan, connector, key)?,
-            clock: Clock::new(),
-            committer: GroupCommitter::default(),
-            delayed_replies: DelayedReplies::default(),
-            call_budget: Duration::ZERO,
-            commands,
-            connectivity: watch::Sender::default(),
-            feed_sequence: watch::Sender::new(engine.get_feed_sequence()),
-            engine,
+        let lan = Lan::start(&lan_options, connector.clone(), key.clone())?;
+        let feed_sequence = watch::Sender::new(engine.get_feed_sequence());
+        let options = CoreOptions {
+            seed: rand::random(),
+            lan_seed: lan.is_some().then(rand::random),
+            is_offline: offline,
+            is_low_power: low_power,
+            ..CoreOptions::default()
         };
+        let mut core = DeviceCore::new(engine, options);
+        for address in &lan_options.peer_addresses {
+            core.handle_input(Input::PeerAddressAdded(address));
+        }
+        let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let (sockets, connectivity) = (Sockets::new(connector, key), watch::Sender::default());
+        let writer = Self { core, sockets, lan, commands, connectivity, feed_sequence };
         writer.publish_connectivity();
         let device = Device {
             commands: command_sender,
@@ -125,45 +102,21 @@ impl Writer {
         Ok((writer, device))
     }
 
-    /// Each iteration does a bounded amount of each kind of work. Everything that arrives meanwhile
-    /// stays in the queue or the sockets until the next one, which commits it together.
     async fn run(mut self) -> Result<(), Error> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let context = &mut Context::from_waker(&waker);
-        let mut command = Poll::Pending;
+        let mut request = Poll::Pending;
         loop {
-            if self.clock.has_been_suspended() {
-                self.client.handle_suspension(&mut self.engine);
+            let queue_state = self.serve_commands(context, request);
+            if queue_state == QueueState::Stopped {
+                return self.serve_outputs(context).await.map(drop);
             }
-            let start = Instant::now();
-            let (mut queue_state, mut call_time) = (QueueState::Drained, Duration::ZERO);
-            if command.is_pending() {
-                command = self.commands.poll_recv(context);
-            }
-            if command.is_ready() || self.committer.is_work_due(&self.engine, self.clock.get_time())
-            {
-                (queue_state, call_time) = self.commit_local_work(context, command)?;
-                if queue_state == QueueState::Stopped {
-                    return Ok(());
-                }
-                // Lets the runtime notice what has arrived, before any timeout is checked.
-                tokio::task::yield_now().await;
-            }
-            let is_busy = self.step_network(context, timer.as_mut());
-            self.engine.check_fsync_status()?;
-
-            let total_time = start.elapsed();
-            self.call_budget = total_time.saturating_sub(call_time);
-            self.client.record_busy_time(total_time);
-            if total_time >= SLOW_ITERATION {
-                tracing::warn!(
-                    ?total_time,
-                    ?call_time,
-                    "the writer was blocked, which delays deliveries"
-                );
-            }
-            command = if is_busy || queue_state == QueueState::Interrupted {
+            self.core.handle_timeout();
+            let has_more_input = self.serve_outputs(context).await?;
+            self.publish_connectivity();
+            let is_due = self.set_timer(context, timer.as_mut());
+            request = if has_more_input || is_due || queue_state == QueueState::Interrupted {
                 tokio::task::yield_now().await;
                 Poll::Pending
             } else {
@@ -172,125 +125,100 @@ impl Writer {
         }
     }
 
-    /// Commits the queued calls and the pending work. Also returns the time that the calls took.
-    fn commit_local_work(
+    /// Passes `request` and the queued commands to the core.
+    fn serve_commands(
         &mut self,
         context: &mut Context<'_>,
-        mut command: Poll<Option<Command>>,
-    ) -> Result<(QueueState, Duration), Error> {
-        let (start, now, mut replies) = (Instant::now(), self.clock.get_time(), Vec::new());
-        let run_calls = |engine: &mut Engine| {
-            let queue_state = loop {
-                match command {
-                    Poll::Ready(Some(Command::Call(call))) => {
-                        engine.take_outdated_topics();
-                        replies.push((call(engine), engine.take_outdated_topics()));
-                    }
-                    Poll::Ready(Some(Command::Wait(precondition, callback))) => {
-                        self.client.start_wait(precondition, callback, now);
-                    }
-                    Poll::Ready(Some(Command::SetLowPower(is_low_power))) => {
-                        self.client.set_low_power(is_low_power);
-                        self.connectivity.send_modify(|it| it.is_low_power = is_low_power);
-                    }
-                    Poll::Ready(_) => break QueueState::Stopped,
-                    Poll::Pending => break QueueState::Drained,
-                }
-                if start.elapsed() >= self.call_budget.max(MIN_BUDGET) {
-                    break QueueState::Interrupted;
-                }
-                command = self.commands.poll_recv(context);
+        mut request: Poll<Option<Request>>,
+    ) -> QueueState {
+        if request.is_pending() {
+            request = self.commands.poll_recv(context);
+        }
+        loop {
+            let command = match request {
+                Poll::Ready(Some(Request::Command(command))) => command,
+                Poll::Ready(_) => return QueueState::Stopped,
+                Poll::Pending => return QueueState::Drained,
             };
-            (queue_state, start.elapsed())
-        };
-        let mut work_start = None;
-        let has_budget =
-            |_: &Engine| work_start.get_or_insert_with(Instant::now).elapsed() < MIN_BUDGET;
-        let Committed { value, work_error } =
-            self.committer.commit(&mut self.engine, now, run_calls, has_budget)?;
-        if let Some(error) = work_error {
-            tracing::warn!(%error, "pending work failed and will be retried");
+            if let Command::SetLowPower(is_low_power) = command {
+                self.connectivity.send_modify(|it| it.is_low_power = is_low_power);
+            }
+            self.core.handle_command(command);
+            if !self.core.has_call_budget() {
+                return QueueState::Interrupted;
+            }
+            request = self.commands.poll_recv(context);
         }
-        self.publish_feed_sequence();
-        self.delayed_replies.send_due_replies(&self.engine, now);
-        for (reply, topics) in replies {
-            self.delayed_replies.add_reply(&self.engine, reply, topics, now);
-        }
-        Ok(value)
     }
 
-    /// Serves the peers and the relays, and sets `timer`. Returns whether more work is due at once.
-    fn step_network(&mut self, context: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> bool {
-        self.clock.start_step();
-        let mut is_busy = false;
-        if let Some(lan) = &mut self.lan {
-            is_busy |= lan.poll_step(context, &mut self.engine, self.clock.get_time());
-            for (topic, ids) in lan.peers.take_peer_requests() {
-                if self.engine.has_space_for_others() {
-                    self.client.fetch_for_peer(topic, ids, self.clock.get_time());
+    /// Acts on the outputs of one iteration, and returns whether the sockets have more input.
+    async fn serve_outputs(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+        let (mut has_committed, mut has_more_input) = (false, false);
+        while let Some(output) = self.core.poll_output()? {
+            let lan_sockets = self.lan.as_mut().map(|lan| &mut lan.sockets);
+            match (output, lan_sockets) {
+                (Output::ReadInput(remote), _) => {
+                    // The runtime notices what has arrived during a commit only at a yield.
+                    if std::mem::take(&mut has_committed) {
+                        tokio::task::yield_now().await;
+                    }
+                    has_more_input |= self.read_input(context, remote);
                 }
+                (Output::Committed { work_error }, _) => {
+                    has_committed = true;
+                    if let Some(error) = work_error {
+                        tracing::warn!(%error, "pending work failed and will be retried");
+                    }
+                }
+                (Output::FeedSequence(sequence), _) => {
+                    _ = self.feed_sequence.send_replace(sequence)
+                }
+                (Output::Reply(reply), _) => reply(),
+                (Output::ConnectRelay(id, relay), _) => self.sockets.connect(id, &relay),
+                (Output::Send(Remote::Relay, id, bytes), _) => self.sockets.send(id, &bytes),
+                (Output::Close(Remote::Relay, id), _) => self.sockets.close(id),
+                (_, None) => {}
+                (Output::ConnectPeer(id, address), Some(sockets)) => sockets.connect(id, &*address),
+                (Output::Send(Remote::Peer, id, bytes), Some(sockets)) => sockets.send(id, &bytes),
+                (Output::Close(Remote::Peer, id), Some(sockets)) => sockets.close(id),
             }
         }
-        let previous_sequence = self.engine.get_feed_sequence();
-        is_busy |= self.poll_relays(context);
-        for (topic, ids) in self.client.take_member_requests() {
-            if let Some(lan) = &mut self.lan
-                && self.engine.has_space_for_others()
-            {
-                is_busy |= lan.peers.fetch_for_member(&mut self.engine, topic, ids);
-            }
-        }
-        // Peers learn of new events in their own step.
-        is_busy |= self.lan.is_some() && self.engine.get_feed_sequence() != previous_sequence;
-        self.publish_feed_sequence();
-        self.publish_connectivity();
-
-        self.delayed_replies.send_due_replies(&self.engine, self.clock.get_time());
-
-        let lan_deadline = self.lan.as_ref().and_then(Lan::get_deadline);
-        let work_time = self.committer.get_work_time(&self.engine);
-        let deadlines = [
-            self.client.get_deadline(),
-            lan_deadline,
-            work_time,
-            self.delayed_replies.get_deadline(),
-        ];
-        let deadline = deadlines.into_iter().flatten().min();
-        // The timer rounds up to the next millisecond.
-        is_busy |= deadline.is_some_and(|deadline| deadline <= self.clock.get_time());
-        if let Some(deadline) = self.clock.finish_step(deadline) {
-            // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
-            timer.set(tokio::time::sleep_until(deadline.into()));
-            is_busy |= timer.poll(context).is_ready();
-        }
-        is_busy
+        Ok(has_more_input)
     }
 
-    /// Steps the client, and returns whether more input is available.
-    fn poll_relays(&mut self, context: &mut Context<'_>) -> bool {
-        let (client, now) = (&mut self.client, self.clock.get_time());
-        let has_more_input = self.sockets.poll_sockets(context, |connection, event| match event {
-            SocketEvent::Connected(_) => client.handle_connected(connection, now),
-            SocketEvent::Bytes(bytes) => client.handle_bytes(connection, bytes, now),
-            SocketEvent::Closed(error) => client.handle_closed(connection, &error.to_string(), now),
-        });
-        client.step(&mut self.engine, &mut self.sockets, self.clock.get_time());
-        has_more_input
+    /// Returns whether more input is available.
+    fn read_input(&mut self, context: &mut Context<'_>, remote: Remote) -> bool {
+        let core = &mut self.core;
+        if remote == Remote::Peer {
+            return self.lan.as_mut().is_some_and(|lan| lan.read_input(context, core));
+        }
+        self.sockets.poll_sockets(context, |id, event| match event {
+            SocketEvent::Connected(_) => core.handle_input(Input::RelayConnected(id)),
+            SocketEvent::Bytes(bytes) => core.handle_input(Input::Bytes(remote, id, bytes)),
+            SocketEvent::Closed(error) => {
+                core.handle_input(Input::Closed(remote, id, &error.to_string()))
+            }
+        })
+    }
+
+    /// Returns whether the next iteration is due at once.
+    fn set_timer(&self, context: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> bool {
+        let timeout = self.core.get_timeout();
+        let accept_retry_time = self.lan.as_ref().and_then(|lan| lan.accept_retry_time);
+        let deadlines = [timeout.map(|timeout| Instant::now() + timeout), accept_retry_time];
+        let Some(deadline) = deadlines.into_iter().flatten().min() else { return false };
+        // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
+        timer.set(tokio::time::sleep_until(deadline.into()));
+        // The timer rounds up to the next millisecond.
+        timer.poll(context).is_ready() || timeout == Some(Duration::ZERO)
     }
 
     fn publish_connectivity(&self) {
-        let mut connectivity = self.client.get_connectivity();
-        if let Some(lan) = &self.lan {
-            connectivity.lan_address = lan.listen_address.map(|address| address.to_string());
-            connectivity.lan_peer_count = lan.peers.count_peers();
-        }
+        let mut connectivity = self.core.get_connectivity();
+        let lan_address = self.lan.as_ref().and_then(|lan| lan.listen_address);
+        connectivity.lan_address = lan_address.map(|address| address.to_string());
         connectivity.last_error = connectivity.last_error.map(hoska_input::text::describe_error);
         self.connectivity.send_replace(connectivity);
-    }
-
-    fn publish_feed_sequence(&self) {
-        let sequence = self.engine.get_feed_sequence();
-        self.feed_sequence.send_if_modified(|old| std::mem::replace(old, sequence) != sequence);
     }
 }
 
@@ -298,7 +226,7 @@ impl Writer {
 ///
 /// The queue is polled here, because an earlier registration may be gone: a sender can take the
 /// waker after its command has been served, and a yield absorbs that wake-up.
-async fn wait_for_wake_up(commands: &mut mpsc::Receiver<Command>) -> Poll<Option<Command>> {
+async fn wait_for_wake_up(commands: &mut mpsc::Receiver<Request>) -> Poll<Option<Request>> {
     let mut has_waited = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_waited, true) {
@@ -334,14 +262,14 @@ mod tests {
         let (sender, mut commands) = mpsc::channel(1);
         // The state that a preempted sender leaves: an empty queue without a waker.
         assert!(commands.poll_recv(context).is_pending());
-        assert!(sender.try_send(Command::SetLowPower(true)).is_ok());
+        assert!(sender.try_send(Request::Command(Command::SetLowPower(true))).is_ok());
         assert!(commands.try_recv().is_ok());
         assert_eq!(counter.0.load(Ordering::Relaxed), 1);
 
         assert!(pin!(wait_for_wake_up(&mut commands)).poll(context).is_pending());
-        assert!(sender.try_send(Command::Stop).is_ok());
+        assert!(sender.try_send(Request::Stop).is_ok());
         assert_eq!(counter.0.load(Ordering::Relaxed), 2);
         let command = pin!(wait_for_wake_up(&mut commands)).poll(context);
-        assert!(matches!(command, Poll::Ready(Poll::Ready(Some(Command::Stop)))));
+        assert!(matches!(command, Poll::Ready(Poll::Ready(Some(Request::Stop)))));
     }
 }

@@ -10,7 +10,7 @@ mod line;
 mod report;
 
 pub use export::Exporter;
-pub use hoska_store::VerifiedFile;
+pub use hoska_unix::VerifiedFile;
 pub use import::{Importer, MAX_REPORTED_LINES};
 pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
 pub use report::{Defect, DefectKind, ImportReport, InvalidLine};

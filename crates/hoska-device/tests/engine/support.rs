@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use hoska_device::model::*;
 use hoska_device::sync::store::{LookupOutcome, SyncStore, SyncTime};
-use hoska_device::{Engine, Environment, Limits};
+use hoska_device::{Engine, Environment};
 use hoska_group::{DeviceSecrets, Notice};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::signature::SigningKey;
@@ -21,7 +21,7 @@ pub struct Peer {
 
 pub fn build_environment(seed: &str) -> Environment {
     let rng = StdRng::from_seed(*blake3::hash(seed.as_bytes()).as_bytes());
-    Environment { rng, clock: Box::new(|| UNIX_EPOCH), limits: Limits::default() }
+    Environment { rng, clock: Box::new(|| UNIX_EPOCH), ..Environment::default() }
 }
 
 pub fn build_network() -> Network {

@@ -89,8 +89,7 @@ impl Simulation {
 
     fn copy_backup(&mut self, device: usize) -> Option<(Disk, Record)> {
         let (backup, record) = self.backups.get(&device)?;
-        let disk = backup.copy_to(self.world.allocate_directory());
-        Some((disk.expect("the temporary directory is writable"), record.clone()))
+        Some((backup.copy_to(self.world.allocate_directory()), record.clone()))
     }
 
     /// Starts a device and returns its index. `future_user` is for one that is not linked yet.

@@ -2,7 +2,7 @@
 
 use hoska_device::model::{Change, EventId, FeedEntry, MAX_PAGE_LENGTH, OperationState};
 use hoska_device::sync::store::SyncStore;
-use hoska_device::{Committed, Engine, Error};
+use hoska_device::{Engine, Error};
 
 use super::Simulation;
 use crate::check::{
@@ -10,6 +10,7 @@ use crate::check::{
 };
 use crate::model::{Body, Id};
 use crate::scenario::CrashKind;
+use crate::world::Committed;
 use crate::{Promise, Violation};
 
 /// How a call has ended.
@@ -23,19 +24,19 @@ pub(super) enum Outcome<T> {
 
 impl Simulation {
     /// Calls the engine of a running device, and observes the device afterwards.
-    pub(super) fn call_engine<T>(
+    pub(super) fn call_engine<T: Send>(
         &mut self,
         device: usize,
-        call: impl FnOnce(&mut Engine) -> Result<T, Error>,
+        call: impl FnOnce(&mut Engine) -> Result<T, Error> + Send,
     ) -> Result<Outcome<T>, Violation> {
         Ok(self.call_engine_concurrently(device, vec![call])?.remove(0))
     }
 
     /// Like [`Self::call_engine`], for calls that queue up and so share one fsync.
-    pub(super) fn call_engine_concurrently<T>(
+    pub(super) fn call_engine_concurrently<T: Send>(
         &mut self,
         device: usize,
-        calls: Vec<impl FnOnce(&mut Engine) -> Result<T, Error>>,
+        calls: Vec<impl FnOnce(&mut Engine) -> Result<T, Error> + Send>,
     ) -> Result<Vec<Outcome<T>>, Violation> {
         let indexes = 0..calls.len();
         if !self.is_running(device) {

@@ -235,7 +235,7 @@ impl Simulation {
     pub(super) fn call_exclusion(
         &mut self,
         exclusion: Exclusion,
-        call: impl FnOnce(&mut Engine) -> Result<(), Error>,
+        call: impl FnOnce(&mut Engine) -> Result<(), Error> + Send,
     ) -> Result<Outcome<()>, Violation> {
         let device = exclusion.device;
         self.expectations.exclusions.push(exclusion);

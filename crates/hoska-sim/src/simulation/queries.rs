@@ -1,12 +1,11 @@
 //! What tests and the generator can ask about a simulation.
 
-use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hoska_device::Engine;
 use hoska_device::model::{GroupId, Operation};
-use hoska_device::sync::{Client, Connectivity};
+use hoska_device::sync::Connectivity;
+use hoska_device::{Engine, Error};
 use hoska_wire::{Envelope, EventId, Topic, placement};
 
 use super::Simulation;
@@ -27,7 +26,7 @@ impl Simulation {
 
     /// Returns the state of a device's connections.
     pub fn get_connectivity(&self, device: usize) -> Connectivity {
-        self.world.devices[device].client().map(Client::get_connectivity).unwrap_or_default()
+        self.world.devices[device].get_connectivity()
     }
 
     /// Returns how many requests and connections of a device were refused with `Overloaded`.
@@ -95,9 +94,10 @@ impl Simulation {
         self.sends.len()
     }
 
-    /// Returns the directory that [`Engine::open`] takes for a device's store.
-    pub fn get_store_directory(&self, device: usize) -> &Path {
-        self.world.devices[device].disk.directory()
+    /// Opens a device's store once more, as a second process would.
+    pub fn open_second_engine(&self, device: usize) -> Result<Engine, Error> {
+        let node = &self.world.devices[device];
+        Engine::open(node.disk.directory(), node.settings.build_environment(rand::make_rng()))
     }
 
     /// Returns whether a device is neither stopped nor paused.

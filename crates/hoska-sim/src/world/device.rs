@@ -1,28 +1,27 @@
-//! A device's machine: the production engine and sync client on a simulated disk.
+//! A device's machine: the production [`DeviceCore`] on a simulated disk and network.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use hoska_device::sync::{Client, ConnectionId, Precondition, Transport, WaitCallback};
-use hoska_device::{Committed, Engine, Environment, Error, GroupCommitter, Limits};
-use hoska_wire::{RelayEntry, RelayId};
-use parking_lot::Mutex;
+use hoska_device::driver::{Command, CoreOptions, DeviceCore, Input, Output, Remote, WorkBudget};
+use hoska_device::sync::{ConnectionId, Connectivity, Precondition, WaitCallback};
+use hoska_device::{Engine, Environment, Error, Limits};
+use hoska_wire::RelayId;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::disk::Disk;
 use super::network::{Network, Segment, Socket};
+use super::platform::VirtualPlatform;
 use super::{MIN_RUN_INTERVAL, ProcessState};
 use crate::scenario::{CrashKind, Node};
 
-/// The writer's time budget for pending work, in batches and in feed entries.
-const MAX_BATCHES_PER_GROUP: u32 = 4;
-const MAX_ENTRIES_PER_GROUP: u64 = 2000;
+/// Work takes no virtual time, so counts bound it.
+const WORK_BUDGET: WorkBudget =
+    WorkBudget { duration: Duration::from_millis(20), batch_count: 4, entry_count: 2000 };
 /// The runtime reports a suspension when its process has not run for about this long.
 const MIN_SUSPENSION: Duration = Duration::from_secs(3);
-/// The wall time at which every simulation starts.
-const START_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 pub struct DeviceNode {
     pub state: ProcessState,
@@ -32,15 +31,14 @@ pub struct DeviceNode {
     /// When the process last ended.
     pub crash_time: Duration,
     pub settings: Settings,
-    /// A stopped device has one too, so that checkers can query it. It precedes `disk`, because
-    /// closing it writes there.
+    /// That of a stopped device, so that checkers can query it. It and `core` precede `disk`, because
+    /// closing them writes there.
     engine: Option<Engine>,
+    core: Option<DeviceCore>,
     pub disk: Disk,
     node: Node,
-    client: Option<Client>,
     sockets: BTreeMap<Socket, ConnectionId>,
     last_run_time: Duration,
-    committer: GroupCommitter,
 }
 
 /// What a device's engine gets from outside, besides randomness.
@@ -48,32 +46,26 @@ pub struct DeviceNode {
 pub struct Settings {
     pub limits: Limits,
     pub clock_offset_days: i32,
-    wall_time: Arc<Mutex<SystemTime>>,
+    platform: Arc<VirtualPlatform>,
 }
 
-struct Connector<'a> {
-    node: Node,
-    disk: &'a Disk,
-    sockets: &'a mut BTreeMap<Socket, ConnectionId>,
-    network: &'a mut Network,
-    relays: &'a [RelayId],
+/// The results of calls and pending work whose transactions are durable.
+pub struct Committed<T> {
+    pub value: T,
+    pub work_error: Option<Error>,
 }
 
 impl Settings {
     pub fn new(limits: Limits) -> Self {
-        Self { limits, clock_offset_days: 0, wall_time: Arc::new(SystemTime::UNIX_EPOCH.into()) }
+        Self { limits, clock_offset_days: 0, platform: Arc::default() }
     }
 
     pub fn build_environment(&self, rng: StdRng) -> Environment {
-        let wall_time = self.wall_time.clone();
-        Environment { rng, clock: Box::new(move || *wall_time.lock()), limits: self.limits }
+        Environment { limits: self.limits, ..Environment::new(self.platform.clone(), rng) }
     }
 
     fn set_time(&self, now: Duration) {
-        let time = SystemTime::UNIX_EPOCH + START_TIME + now;
-        let offset = Duration::from_hours(24) * self.clock_offset_days.unsigned_abs();
-        *self.wall_time.lock() =
-            if self.clock_offset_days < 0 { time - offset } else { time + offset };
+        self.platform.set_time(now, self.clock_offset_days);
     }
 }
 
@@ -89,30 +81,36 @@ impl DeviceNode {
             engine,
             disk,
             node: Node::Device(index),
-            client: None,
+            core: None,
             sockets: BTreeMap::new(),
             last_run_time: Duration::ZERO,
-            committer: GroupCommitter::default(),
         }
     }
 
     pub fn engine(&mut self) -> &mut Engine {
-        self.engine.as_mut().expect("the store is open between steps")
+        let engine = self.core.as_mut().map(DeviceCore::engine_mut).or(self.engine.as_mut());
+        engine.expect("the store is open between steps")
     }
 
-    pub fn client(&self) -> Option<&Client> {
-        self.client.as_ref()
+    pub fn get_connectivity(&self) -> Connectivity {
+        self.core.as_ref().map(DeviceCore::get_connectivity).unwrap_or_default()
     }
 
-    /// Commits `calls` and the pending work as one group, and lets the client follow up on it.
-    pub fn call<T>(
+    /// Commits `calls` and the pending work as one group, and schedules the network step after it.
+    pub fn call<T: Send>(
         &mut self,
         network: &mut Network,
-        calls: impl FnOnce(&mut Engine) -> T,
+        calls: impl FnOnce(&mut Engine) -> T + Send,
     ) -> Result<Committed<T>, Error> {
-        self.settings.set_time(network.now);
+        let mut value = None;
+        let call = |engine: &mut Engine| {
+            value = Some(calls(engine));
+            None
+        };
+        self.get_core(network.now).handle_command(Command::Call(Box::new(call)));
         network.schedule_run(self.node, network.now);
-        self.commit_group(network.now, calls)
+        let work_error = self.serve_outputs(network, &[])?;
+        Ok(Committed { value: value.expect("a call runs at once"), work_error })
     }
 
     pub fn start_wait(
@@ -121,20 +119,23 @@ impl DeviceNode {
         callback: WaitCallback,
         network: &mut Network,
     ) {
-        if let Some(client) = &mut self.client {
-            client.start_wait(precondition, callback, network.now);
-            network.schedule_run(self.node, network.now);
-        }
+        self.get_core(network.now).handle_command(Command::Wait(precondition, callback));
+        // Ends the iteration. The run reports any error again.
+        _ = self.serve_outputs(network, &[]);
+        network.schedule_run(self.node, network.now);
     }
 
     pub fn start(&mut self, network: &mut Network) {
-        let engine = self.engine.as_mut().expect("the store is open between steps");
-        match &mut self.client {
-            None => self.client = Some(Client::new(engine, network.rng.random())),
-            Some(client) if network.now >= self.last_run_time + MIN_SUSPENSION => {
-                client.handle_suspension(engine);
-            }
-            Some(_) => {}
+        if let Some(engine) = self.engine.take() {
+            let options = CoreOptions {
+                seed: network.rng.random(),
+                work_budget: WORK_BUDGET,
+                has_external_detector: true,
+                ..CoreOptions::default()
+            };
+            self.core = Some(DeviceCore::new(engine, options));
+        } else if network.now >= self.last_run_time + MIN_SUSPENSION {
+            self.core.iter_mut().for_each(|core| core.handle_input(Input::Suspension));
         }
         self.state = ProcessState::Running;
         network.schedule_run(self.node, network.now);
@@ -143,8 +144,7 @@ impl DeviceNode {
     /// Ends the process without letting it write again. Call [`Self::open_store`] next.
     pub fn crash(&mut self, kind: CrashKind, network: &mut Network) {
         self.disk.halt_after(Some(0));
-        (self.engine, self.client, self.pending_crash) = (None, None, None);
-        self.committer = GroupCommitter::default();
+        (self.engine, self.core, self.pending_crash) = (None, None, None);
         self.disk.halt_after(None);
         if kind == CrashKind::PowerLoss {
             self.disk.lose_unsynced_writes(&mut network.rng);
@@ -172,86 +172,79 @@ impl DeviceNode {
     }
 
     pub fn receive(&mut self, socket: Socket, segment: Segment, now: Duration) {
-        let (Some(client), Some(&connection)) = (&mut self.client, self.sockets.get(&socket))
-        else {
-            return;
-        };
-        match segment {
-            Segment::Accept => client.handle_connected(connection, now),
-            Segment::Data(bytes) => client.handle_bytes(connection, &bytes, now),
+        let Some(&id) = self.sockets.get(&socket) else { return };
+        let input = match &segment {
+            Segment::Accept => Input::RelayConnected(id),
+            Segment::Data(bytes) => Input::Bytes(Remote::Relay, id, bytes),
             Segment::Connect | Segment::Close => {
                 self.sockets.remove(&socket);
-                client.handle_closed(connection, "connection reset", now);
+                Input::Closed(Remote::Relay, id, "connection reset")
             }
-        }
+        };
+        self.get_core(now).handle_input(input);
     }
 
-    /// Does what one iteration of the runtime's writer thread does.
+    /// Runs one iteration.
     pub fn run(
         &mut self,
         network: &mut Network,
         relays: &[RelayId],
     ) -> Result<Committed<()>, Error> {
-        let now = network.now;
-        self.settings.set_time(now);
+        let (now, is_offline) = (network.now, self.is_offline);
         self.last_run_time = now;
-        let committed = match &self.engine {
-            Some(engine) if self.committer.is_work_due(engine, now) => {
-                self.commit_group(now, |_| ())?
-            }
-            _ => Committed { value: (), work_error: None },
-        };
-        if let (Some(client), Some(engine)) = (&mut self.client, &mut self.engine) {
-            client.set_offline(self.is_offline);
-            let (node, disk, sockets) = (self.node, &self.disk, &mut self.sockets);
-            client.step(engine, &mut Connector { node, disk, sockets, network, relays }, now);
-            let deadlines = [client.get_deadline(), self.committer.get_work_time(engine)];
-            if let Some(deadline) = deadlines.into_iter().flatten().min() {
-                network.schedule_run(node, deadline.max(now + MIN_RUN_INTERVAL));
-            }
+        let core = self.get_core(now);
+        core.handle_command(Command::SetOffline(is_offline));
+        core.handle_timeout();
+        let result = self.serve_outputs(network, relays);
+        if let Some(timeout) = self.get_core(now).get_timeout() {
+            network.schedule_run(self.node, now + timeout.max(MIN_RUN_INTERVAL));
         }
-        Ok(committed)
+        Ok(Committed { value: (), work_error: result? })
     }
 
-    fn commit_group<T>(
+    /// Advances the device's clocks to `now`.
+    fn get_core(&mut self, now: Duration) -> &mut DeviceCore {
+        self.settings.set_time(now);
+        self.core.as_mut().expect("the device has started")
+    }
+
+    /// Returns why pending work has failed, if it has.
+    fn serve_outputs(
         &mut self,
-        now: Duration,
-        calls: impl FnOnce(&mut Engine) -> T,
-    ) -> Result<Committed<T>, Error> {
-        let engine = self.engine.as_mut().expect("the store is open between steps");
-        let end_sequence = engine.get_feed_sequence() + MAX_ENTRIES_PER_GROUP;
-        let mut batches = 0..MAX_BATCHES_PER_GROUP;
-        self.committer.commit(engine, now, calls, |engine| {
-            batches.next().is_some() && engine.get_feed_sequence() < end_sequence
-        })
-    }
-}
-
-impl Transport for Connector<'_> {
-    fn connect(&mut self, connection: ConnectionId, relay: &RelayEntry) {
-        let index = self.relays.iter().position(|id| *id == relay.id);
-        let relay = Node::Relay(index.expect("the operator lists only relays that exist"));
-        let socket = self.network.open_stream(self.node, relay);
-        self.sockets.insert(socket, connection);
-        self.network.send(socket, Segment::Connect);
-    }
-
-    fn send(&mut self, connection: ConnectionId, bytes: &[u8]) {
-        // The process is dead from the operation at which its disk has halted.
-        if let Some(socket) = self.find_socket(connection).filter(|_| !self.disk.has_halted()) {
-            self.network.send_bytes(socket, bytes);
+        network: &mut Network,
+        relays: &[RelayId],
+    ) -> Result<Option<Error>, Error> {
+        let mut error = None;
+        while let Some(output) = self.get_core(network.now).poll_output()? {
+            match output {
+                Output::ConnectRelay(id, relay) => {
+                    let index = relays.iter().position(|id| *id == relay.id);
+                    let index = index.expect("the operator lists only relays that exist");
+                    let socket = network.open_stream(self.node, Node::Relay(index));
+                    self.sockets.insert(socket, id);
+                    network.send(socket, Segment::Connect);
+                }
+                Output::Send(_, id, bytes) => {
+                    // The process is dead from the operation at which its disk has halted.
+                    if let Some(socket) = self.find_socket(id).filter(|_| !self.disk.has_halted()) {
+                        network.send_bytes(socket, &bytes);
+                    }
+                }
+                Output::Close(_, id) => {
+                    if let Some(socket) = self.find_socket(id) {
+                        self.sockets.remove(&socket);
+                        network.close(socket);
+                    }
+                }
+                Output::Committed { work_error } => error = work_error,
+                Output::Reply(reply) => reply(),
+                Output::ReadInput(_) | Output::FeedSequence(_) => {}
+                Output::ConnectPeer(..) => unreachable!("a simulated device has no LAN"),
+            }
         }
+        Ok(error)
     }
 
-    fn close(&mut self, connection: ConnectionId) {
-        if let Some(socket) = self.find_socket(connection) {
-            self.sockets.remove(&socket);
-            self.network.close(socket);
-        }
-    }
-}
-
-impl Connector<'_> {
     fn find_socket(&self, connection: ConnectionId) -> Option<Socket> {
         self.sockets.iter().find(|(_, id)| **id == connection).map(|(socket, _)| *socket)
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
@@ -55,15 +54,10 @@ impl Disk {
     }
 
     /// Creates a disk with the same files.
-    pub fn copy_to(&self, directory: PathBuf) -> io::Result<Self> {
+    pub fn copy_to(&self, directory: PathBuf) -> Self {
         let copy = Self::mount(directory);
         copy.lock().files = self.lock().files.clone();
-        // The engine looks for its store in the real file system before it calls SQLite.
-        fs::create_dir(&copy.directory)?;
-        for name in copy.lock().files.keys() {
-            fs::File::create(copy.directory.join(name))?;
-        }
-        Ok(copy)
+        copy
     }
 
     pub fn directory(&self) -> &Path {

@@ -7,18 +7,20 @@ mod link;
 mod network;
 mod operator;
 mod overload;
+mod platform;
 mod relay;
 mod tamper;
 mod vfs;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::BytesMut;
-pub use device::{DeviceNode, Settings};
+pub use device::{Committed, DeviceNode, Settings};
 pub use disk::Disk;
-use hoska_device::{Committed, Error};
+use hoska_device::Error;
 use hoska_wire::RelayId;
 use hoska_wire::signature::SigningKey;
 pub use link::{Link, count_wire_bytes};
@@ -28,7 +30,6 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 pub use relay::RelayNode;
 pub use tamper::corrupt_envelope;
-use tempfile::TempDir;
 
 use crate::scenario::{CrashKind, Node, Setup};
 use crate::trace::{Trace, Verbosity};
@@ -55,9 +56,6 @@ pub struct World {
     relay_ids: Vec<RelayId>,
     /// Incomplete frames, for [`Verbosity::Frames`].
     traced_input: BTreeMap<Socket, BytesMut>,
-    /// Has an empty file for each store, whose contents are in memory.
-    root: TempDir,
-    disk_count: usize,
 }
 
 impl World {
@@ -72,8 +70,6 @@ impl World {
             setup: setup.clone(),
             relay_ids: Vec::new(),
             traced_input: BTreeMap::new(),
-            root: TempDir::with_prefix("hoska-sim-").expect("the temporary directory is writable"),
-            disk_count: 0,
         };
         world.add_relays(setup.relay_count);
         world
@@ -107,10 +103,10 @@ impl World {
         self.devices.push(device);
     }
 
-    /// Returns an unused directory for a disk.
-    pub fn allocate_directory(&mut self) -> PathBuf {
-        self.disk_count += 1;
-        self.root.path().join(self.disk_count.to_string())
+    /// Returns a directory that no disk of this process has. It exists only in the simulator's VFS.
+    pub fn allocate_directory(&self) -> PathBuf {
+        static DISK_COUNT: AtomicU64 = AtomicU64::new(0);
+        format!("/hoska-sim/{}", DISK_COUNT.fetch_add(1, Ordering::Relaxed)).into()
     }
 
     pub fn get_state(&self, node: Node) -> ProcessState {

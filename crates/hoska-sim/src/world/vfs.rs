@@ -1,4 +1,4 @@
-//! A SQLite VFS that keeps files on simulated disks. It becomes the default VFS of the process.
+//! A SQLite VFS that keeps files on simulated disks.
 //!
 //! SQLite calls these functions with pointers that are valid for the call, as its documentation of
 //! `sqlite3_vfs` and `sqlite3_io_methods` specifies. Every `unsafe` block relies on that alone.
@@ -15,6 +15,8 @@ use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use super::disk::{DiskError, DiskState};
 
 type SharedDisk = Arc<Mutex<DiskState>>;
+
+pub const VFS_NAME: &CStr = c"hoska-sim";
 
 static MOUNTS: Mutex<BTreeMap<PathBuf, SharedDisk>> = Mutex::new(BTreeMap::new());
 
@@ -55,7 +57,7 @@ pub fn mount(directory: &Path, disk: &SharedDisk) {
     REGISTRATION.call_once(|| unsafe {
         // Time and randomness stay with the platform's VFS. They only salt the WAL's checksums.
         let vfs = sqlite3_vfs {
-            zName: c"hoska-sim".as_ptr(),
+            zName: VFS_NAME.as_ptr(),
             szOsFile: size_of::<OpenFile>() as c_int,
             xOpen: Some(open_file),
             xDelete: Some(delete_file),
@@ -63,7 +65,7 @@ pub fn mount(directory: &Path, disk: &SharedDisk) {
             xFullPathname: Some(copy_path),
             ..*ffi::sqlite3_vfs_find(std::ptr::null())
         };
-        assert_eq!(ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 1), ffi::SQLITE_OK);
+        assert_eq!(ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0), ffi::SQLITE_OK);
     });
     MOUNTS.lock().insert(directory.to_owned(), disk.clone());
 }

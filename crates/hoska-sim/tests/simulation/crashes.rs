@@ -1,7 +1,7 @@
 //! Power losses, full disks and a second process on one store.
 
+use hoska_device::Error;
 use hoska_device::model::NewMessage;
-use hoska_device::{Engine, Environment, Error};
 use hoska_sim::scenario::Node::Device;
 use hoska_sim::scenario::{CrashKind, Setup, Step};
 use hoska_wire::Envelope;
@@ -206,7 +206,7 @@ fn full_device_refuses_sends_and_downloads_everything_once_it_has_space() {
 #[test]
 fn second_engine_on_one_store_is_refused_and_disturbs_nothing() {
     let mut run = Run::start(2, 2);
-    let second = Engine::open(run.get_store_directory(0), Environment::default());
+    let second = run.open_second_engine(0);
     assert!(matches!(second, Err(Error::StoreLocked(_))));
     let message = run.send(0);
     run.cycle_power(Device(0));

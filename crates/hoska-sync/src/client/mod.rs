@@ -41,6 +41,7 @@ use crate::subscriptions::Subscriptions;
 use crate::waits::Waits;
 use crate::{ConnectionId, Connectivity, STORE_RETRY_DELAY, Time, Transport};
 use hoska_base::Error;
+use hoska_base::thread_pool::LazyPool;
 
 /// Leaves time to catch up within ten seconds after space is freed.
 const STORAGE_FULL_BACKOFF: Backoff =
@@ -51,6 +52,24 @@ const MAX_QUERY_COUNT: usize = 128;
 
 /// Bounds what a slow disk adds to the windows, and so to the latency of live events.
 const MAX_LOCAL_DELAY: Duration = Duration::from_secs(2);
+
+/// A part of [`Client::step`]. What one has sent should leave before the next, which may commit.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum StepPhase {
+    /// Runs the timers of the connections.
+    #[default]
+    Start,
+    /// Commits the input, and sends what follows from it.
+    Input {
+        /// Whether the step commits events.
+        is_receiving: bool,
+    },
+    /// Commits receipts.
+    Reports {
+        /// As before.
+        is_receiving: bool,
+    },
+}
 
 /// Keeps a [`SyncStore`] synchronized with the relays of its network.
 pub struct Client {
@@ -150,6 +169,11 @@ impl Client {
         self.links.is_low_power = is_low_power;
     }
 
+    /// Lets `pool` help to parse large pages.
+    pub fn set_thread_pool(&mut self, pool: LazyPool) {
+        self.reconciler.thread_pool = pool;
+    }
+
     /// Reports that the handshake of [`Transport::connect`] has completed.
     pub fn handle_connected(&mut self, connection: ConnectionId, now: Time) {
         self.links.handle_connected(connection, now);
@@ -181,6 +205,45 @@ impl Client {
     /// A store error loses nothing: relays keep what could not be committed, and the client
     /// downloads it again. The error appears in [`Connectivity::last_error`].
     pub fn step(&mut self, store: &mut impl SyncStore, transport: &mut impl Transport, now: Time) {
+        let mut next = Some(StepPhase::Start);
+        while let Some(phase) = next {
+            next = self.run_phase(phase, store, transport, now);
+        }
+    }
+
+    /// Runs one part of [`Client::step`], and returns the next. All get the same `now`.
+    pub fn run_phase(
+        &mut self,
+        phase: StepPhase,
+        store: &mut impl SyncStore,
+        transport: &mut impl Transport,
+        now: Time,
+    ) -> Option<StepPhase> {
+        match phase {
+            StepPhase::Start => {
+                Some(StepPhase::Input { is_receiving: self.start_step(store, transport, now) })
+            }
+            StepPhase::Input { is_receiving } => {
+                if let Err(error) = self.commit_input(store, now) {
+                    self.restart_downloads(store, &error, now);
+                }
+                self.send_output(store, transport, now);
+                Some(StepPhase::Reports { is_receiving })
+            }
+            StepPhase::Reports { is_receiving } => {
+                self.finish_step(store, transport, is_receiving, now);
+                None
+            }
+        }
+    }
+
+    /// Returns whether events have arrived.
+    fn start_step(
+        &mut self,
+        store: &mut impl SyncStore,
+        transport: &mut impl Transport,
+        now: Time,
+    ) -> bool {
         let elapsed = now.saturating_sub(self.last_step_time.replace(now).unwrap_or(now));
         if self.edge.is_some() {
             self.unreported_time += elapsed;
@@ -195,10 +258,16 @@ impl Client {
             // The link works on the next pages and publishes while this thread commits.
             self.send_output(store, transport, now);
         }
-        if let Err(error) = self.commit_input(store, now) {
-            self.restart_downloads(store, &error, now);
-        }
-        self.send_output(store, transport, now);
+        is_receiving
+    }
+
+    fn finish_step(
+        &mut self,
+        store: &mut impl SyncStore,
+        transport: &mut impl Transport,
+        is_receiving: bool,
+        now: Time,
+    ) {
         match self.publisher.commit_reports(store, is_receiving, now) {
             // Receipts can queue a confirmation, for which no timer would start a step.
             Ok(true) => self.send_output(store, transport, now),

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use hoska_wire::Topic;
 
-use super::writer::Reply;
-use hoska_core::Engine;
+use super::Reply;
+use crate::Engine;
 use hoska_sync::Time;
 
 /// A comparison takes less, even over 2G.
@@ -27,27 +27,36 @@ pub(super) struct DelayedReplies {
 }
 
 impl DelayedReplies {
-    /// Sends `reply` now or later. `topics` are the result of [`Engine::take_outdated_topics`].
-    pub fn add_reply(&mut self, engine: &Engine, reply: Reply, topics: BTreeSet<Topic>, now: Time) {
+    /// Returns `reply` unless it has to wait. `topics` are the result of [`Engine::take_outdated_topics`].
+    pub fn delay_reply(
+        &mut self,
+        engine: &Engine,
+        reply: Reply,
+        topics: BTreeSet<Topic>,
+        now: Time,
+    ) -> Option<Reply> {
         if self.replies.len() < MAX_REPLY_COUNT
             && self.overdue_topics.is_empty()
             && is_waiting(engine, &topics)
         {
             self.replies.push((now + MAX_DELAY, topics, reply));
+            None
         } else {
-            reply();
+            Some(reply)
         }
     }
 
-    pub fn send_due_replies(&mut self, engine: &Engine, now: Time) {
+    pub fn take_due_replies(&mut self, engine: &Engine, now: Time) -> Vec<Reply> {
+        let mut replies = Vec::new();
         let due = self.replies.extract_if(.., |(deadline, topics, _)| {
             now >= *deadline || !is_waiting(engine, topics)
         });
         for (_, mut topics, reply) in due {
             self.overdue_topics.append(&mut topics);
-            reply();
+            replies.push(reply);
         }
         self.overdue_topics.retain(|topic| engine.expects_work_soon(*topic));
+        replies
     }
 
     pub fn get_deadline(&self) -> Option<Time> {

@@ -1,0 +1,35 @@
+//! The constructors that select [`UnixPlatform`].
+
+use std::path::Path;
+use std::sync::Arc;
+
+use hoska_base::Error;
+use hoska_unix::UnixPlatform;
+
+use crate::backup::BackupSecret;
+use crate::{Engine, Environment, StagedStore};
+
+impl Default for Environment {
+    fn default() -> Self {
+        Self::new(Arc::new(UnixPlatform), rand::make_rng())
+    }
+}
+
+impl StagedStore {
+    /// Prepares a store for `directory`, which must not have one.
+    pub fn create(directory: &Path) -> Result<Self, Error> {
+        Self::create_on_platform(&(Arc::new(UnixPlatform) as _), directory)
+    }
+}
+
+impl Engine {
+    /// Creates a store in `directory` from the directory `backup`. `read_secret` is not called for
+    /// a backup of format version 1, which is not encrypted.
+    pub fn restore_backup(
+        backup: &Path,
+        directory: &Path,
+        read_secret: impl FnOnce(BackupSecret) -> Result<String, Error>,
+    ) -> Result<(), Error> {
+        Self::restore_backup_in_environment(backup, directory, read_secret, Environment::default())
+    }
+}
