@@ -46,6 +46,10 @@ define_metrics! {
     refusals: Family<[(&'static str, &'static str); 1], Counter> = build_refusal_counters(),
     /// Events queued for devices.
     deliveries: Counter = Counter::default(),
+    /// Copies of events that were pushed to the edges of other relays.
+    pushed_events: Counter = Counter::default(),
+    /// Messages that were requested from another replica because their pusher was late.
+    late_messages: Counter = Counter::default(),
     /// Writes to device connections.
     device_writes: Counter = Counter::default(),
     /// The limit on unacknowledged live traffic while it congests the uplink, and otherwise 0.

@@ -24,7 +24,7 @@ pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
 pub(crate) const MAX_PEER_FRAME_LENGTH: usize = hoska_wire::codec::MAX_FRAME_LENGTH - 128;
 
-/// The most IDs in one [`PullRequest::Events`].
+/// The most IDs in one [`PullRequest::Events`], announcement or request to resend.
 pub(crate) const MAX_REQUESTED_IDS: usize = 2048;
 
 /// Matches a response to its request. Unique within one run of the requester.
@@ -45,6 +45,10 @@ pub(crate) enum PeerFrame {
     // From an edge to a replica.
     Subscribe(Vec<Topic>),
     Unsubscribe(Vec<Topic>),
+    /// The partitions whose messages the edge gets from another replica. It is empty at first.
+    AnnounceOnly(PartitionSet),
+    /// Asks for announced messages.
+    RequestResend(Vec<(Topic, EventId)>),
     Publish {
         request_id: PeerRequestId,
         topic: Topic,
@@ -83,8 +87,16 @@ pub(crate) enum PeerFrame {
         topic: Topic,
         events: Vec<(EventId, Bytes)>,
     },
+    /// Replaces `Push` for the messages of the partitions of `AnnounceOnly`.
+    Announce(Vec<(Topic, EventId)>),
+    /// A message that the digest includes since its announcement.
+    Resend {
+        topic: Topic,
+        id: EventId,
+        envelope: Bytes,
+    },
     /// The digest of a subscribed topic's control events and messages. It answers `Subscribe`, and
-    /// follows every commit that has changed it by anything but the pushed events.
+    /// follows every commit that has changed it by anything but the pushed and announced events.
     Digest {
         topic: Topic,
         digest: Digest,

@@ -128,6 +128,10 @@ impl Router {
                 edge.handle_answer(io, peer, request_id, result, now)
             }
             PeerFrame::Push { topic, events } => edge.handle_push(io, peer, topic, events, now),
+            PeerFrame::Announce(events) => edge.handle_announcement(io, peer, events, now),
+            PeerFrame::Resend { topic, id, envelope } => {
+                edge.handle_resend(io, peer, topic, id, envelope, now)
+            }
             PeerFrame::Digest { topic, digest } => edge.record_digest(peer, topic, digest, now),
             PeerFrame::PushBroadcast { topic, payload } => {
                 edge.fan_out_broadcast(io, topic, payload, now)
@@ -141,6 +145,12 @@ impl Router {
 
             PeerFrame::Subscribe(topics) => replica.subscriptions.subscribe(io, peer, topics),
             PeerFrame::Unsubscribe(topics) => replica.subscriptions.unsubscribe(peer, topics),
+            PeerFrame::AnnounceOnly(partitions) => {
+                replica.subscriptions.announcements.set_partitions(&mut io.peers, peer, partitions)
+            }
+            PeerFrame::RequestResend(events) => {
+                replica.subscriptions.resend_messages(&mut io.peers, peer, events)
+            }
             PeerFrame::Broadcast { topic, payload } => {
                 let frame = PeerFrame::PushBroadcast { topic, payload };
                 replica.subscriptions.send_to_subscribers(&mut io.peers, &topic, frame)
@@ -234,7 +244,7 @@ impl Endpoint for Router {
                 replica.finish_read(io, peer, frame, requester, cost, now)
             }
             RouterInput::Committed { pushes, digest_changes } => {
-                replica.subscriptions.push_commit(&mut io.peers, &pushes, digest_changes)
+                replica.subscriptions.push_commit(&mut io.peers, &pushes, digest_changes, now)
             }
             RouterInput::Digests(digests) => {
                 for (topic, digest) in digests {
@@ -310,6 +320,7 @@ impl Endpoint for Router {
         max_length: usize,
         now: Time,
     ) -> OutputState {
+        self.replica.subscriptions.announcements.flush(&mut self.io.peers, connection);
         self.io.peers.take_output(connection, buffer, max_length, now)
     }
 

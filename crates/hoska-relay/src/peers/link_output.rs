@@ -107,6 +107,8 @@ impl LinkOutput {
             PeerFrame::Replication(_) => (Traffic::Backlog, None),
             PeerFrame::Publish { .. }
             | PeerFrame::Push { .. }
+            | PeerFrame::Announce(_)
+            | PeerFrame::Resend { .. }
             | PeerFrame::Digest { .. }
             | PeerFrame::Upload { .. }
             | PeerFrame::Broadcast { .. }

@@ -115,12 +115,12 @@ fn event_that_was_delivered_before_a_subscription_and_is_late_at_the_replica_is_
     let [edge, _, _, publishing_edge] = cluster.rank_relays(group.topic)[..] else {
         unreachable!()
     };
-    cluster.connect_subscriber(edge, group.topic);
+    let subscriber = cluster.connect_subscriber(edge, group.topic);
     // The edge answers from its own store, which gets the message last.
     cluster.cuts.insert((publishing_edge, edge));
     let (sender, message) = (cluster.connect_device(publishing_edge), group.create_message());
     cluster.devices[sender].send_publish(std::slice::from_ref(&message));
-    cluster.run_steps(4);
+    cluster.wait_for_event(subscriber, &message);
     let device = cluster.connect_device(edge);
     cluster.devices[device].follow_topic(group.topic);
     cluster.run_steps(4);

@@ -16,6 +16,7 @@ mod invitations;
 mod joins;
 mod overload;
 mod partitions;
+mod pushers;
 mod quorums;
 mod random_faults;
 mod random_quorums;

@@ -63,6 +63,11 @@ impl Deliveries {
         state.shards == 0 && self.topics.remove(&to_topic_cursor(topic)).is_some()
     }
 
+    /// Returns true if the event `id` has been passed on.
+    pub fn is_recent(&self, id: &EventId) -> bool {
+        self.recent_events.get(id).is_some()
+    }
+
     pub fn remove_expired(&mut self, now: Time) {
         self.recent_events.remove_expired(EVENT_TTL, now);
         self.recent_broadcasts.remove_expired(BROADCAST_TTL, now);
@@ -85,7 +90,7 @@ impl Coordinator {
         now: Time,
     ) {
         for (id, bytes) in events {
-            let is_duplicate = self.deliveries.recent_events.get(&id).is_some();
+            let is_duplicate = self.deliveries.is_recent(&id);
             let new_event =
                 if is_duplicate { None } else { self.verify_push(peer, topic, id, bytes) };
             self.trackers
@@ -93,6 +98,23 @@ impl Coordinator {
             if let Some(envelope) = new_event {
                 self.deliver_event(io, &envelope, now);
             }
+        }
+    }
+
+    pub fn handle_resend(
+        &mut self,
+        io: &mut Io,
+        peer: Peer,
+        topic: Topic,
+        id: EventId,
+        bytes: Bytes,
+        now: Time,
+    ) {
+        if !self.deliveries.is_recent(&id)
+            && let Some(envelope) = self.verify_push(peer, topic, id, bytes)
+        {
+            self.trackers.edit(topic, |tracker| tracker.record_delivery(id, now));
+            self.deliver_event(io, &envelope, now);
         }
     }
 
@@ -116,6 +138,7 @@ impl Coordinator {
 
     fn deliver_event(&mut self, io: &mut Io, envelope: &Arc<Envelope>, now: Time) {
         self.deliveries.recent_events.insert(envelope.id(), ());
+        self.missing_messages.remove_message(&envelope.id());
         for shard in self.deliveries.iter_shards(envelope.topic()) {
             let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
             io.workers.send_unless_stalled(shard, input);

@@ -4,8 +4,10 @@
 mod checkpoints;
 mod delivery;
 mod digest_tracker;
+mod missing_messages;
 mod outages;
 mod publish;
+mod pushers;
 mod query;
 mod reports;
 mod root_cache;
@@ -22,7 +24,9 @@ use hoska_wire::{Digest, Topic};
 
 use self::checkpoints::DigestTrackers;
 use self::delivery::Deliveries;
+use self::missing_messages::MissingMessages;
 use self::publish::Publishes;
+use self::pushers::Pushers;
 use self::query::PendingQuery;
 use self::reports::Reports;
 use self::root_cache::RootCache;
@@ -40,7 +44,9 @@ pub(crate) struct Coordinator {
     /// Indexed by partition.
     routes: Vec<Route>,
     reports: Reports,
+    pushers: Pushers,
     deliveries: Deliveries,
+    missing_messages: MissingMessages,
     trackers: DigestTrackers,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
@@ -55,7 +61,9 @@ impl Coordinator {
             context,
             routes: iter_partitions().map(|_| Route::default()).collect(),
             reports: Reports::default(),
+            pushers: Pushers::default(),
             deliveries: Deliveries::default(),
+            missing_messages: MissingMessages::default(),
             trackers: DigestTrackers::default(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
@@ -70,6 +78,7 @@ impl Coordinator {
         self.report_unreachable_relays(io, now);
         self.update_degradation(io, now);
         self.deliveries.remove_expired(now);
+        self.request_overdue_messages(io, now);
         self.send_checkpoints(io, now);
         self.expire_upload_copies(io, now);
         self.advance_publishes(io, now);

@@ -147,6 +147,7 @@ impl Coordinator {
             }
             self.routes[usize::from(partition)] = route;
         }
+        self.select_pushers(io, now);
         self.send_subscription_changes(io, subscription_changes);
         self.report_unreachable_relays(io, now);
         self.advance_publishes(io, now);

@@ -1,6 +1,7 @@
 //! The part of a replica that runs with the links. It bounds the work that peers request of the
 //! store, and decides what each answer may claim.
 
+mod announcements;
 mod catch_up;
 mod eligibility;
 mod fallback_receipts;
@@ -62,7 +63,7 @@ impl ReplicaServer {
         now: Time,
     ) -> Self {
         Self {
-            subscriptions: Subscriptions::default(),
+            subscriptions: Subscriptions::new(&context.metrics),
             fallback_receipts: FallbackReceipts::default(),
             quorum_reads: QuorumReads::default(),
             admission: Admission::default(),
@@ -79,6 +80,7 @@ impl ReplicaServer {
     /// Runs the timers. Call it once per tick.
     pub fn advance(&mut self, io: &mut Io, now: Time) {
         self.advance_all_pulls(io, now);
+        self.subscriptions.announcements.remove_expired(now);
         self.fallback_receipts.release_receipts(&mut io.peers, now);
         self.quorum_reads.advance(io, now);
     }

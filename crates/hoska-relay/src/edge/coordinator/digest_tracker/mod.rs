@@ -17,8 +17,8 @@ use hoska_wire::{Digest, EventId, ShortId};
 use crate::endpoint::Time;
 use crate::message::Peer;
 
-/// An event that a replica has not pushed within this time of the first copy counts as missing
-/// there.
+/// An event that a replica has not pushed or announced within this time of the first copy counts as
+/// missing there. So does an announced one in the stream, unless it is passed on within this time.
 const LAG_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A new digest delta is reported once no replica has changed for this long, which skips the
 /// intermediate states of replication.
@@ -58,8 +58,10 @@ struct Account {
     replica: Peer,
     /// `None` until the replica has answered the subscription.
     digest: Option<Digest>,
-    /// The events that were passed on and that this replica has not pushed yet, with their times.
+    /// The events that were passed on and that this replica has not named yet, with their times.
     lag: BTreeMap<EventId, Time>,
+    /// The events that this replica has announced and that were not passed on yet, with their times.
+    lead: BTreeMap<EventId, Time>,
     /// A device has compared with it, and `digest` is not known yet.
     was_compared_early: bool,
     has_answered: bool,
@@ -71,6 +73,7 @@ impl Account {
     fn get_digest_delta(&self, stream: Digest) -> Option<Digest> {
         let mut digest_delta = self.digest?;
         digest_delta += self.lag.keys().copied().sum::<Digest>();
+        digest_delta -= self.lead.keys().copied().sum::<Digest>();
         digest_delta -= stream;
         Some(digest_delta)
     }
@@ -81,11 +84,11 @@ impl DigestTracker {
         let mut previous = std::mem::take(&mut self.accounts);
         self.accounts.extend(replicas.map(|replica| {
             let account = previous.extract_if(.., |account| account.replica == replica).next();
-            let lag = BTreeMap::new();
             account.unwrap_or(Account {
                 replica,
                 digest: None,
-                lag,
+                lag: BTreeMap::new(),
+                lead: BTreeMap::new(),
                 was_compared_early: false,
                 has_answered: false,
                 is_reachable: true,
@@ -120,23 +123,43 @@ impl DigestTracker {
     /// Records that `replica` has pushed an event, which the edge has passed on if `is_new`.
     pub fn record_push(&mut self, replica: Peer, id: EventId, is_new: bool, now: Time) {
         if is_new {
-            self.stream += id;
+            self.record_delivery(id, now);
         }
-        let mut is_comparison_outdated = false;
+        self.record_stored(replica, id, false, now);
+    }
+
+    /// Records that the edge has passed on an event.
+    pub fn record_delivery(&mut self, id: EventId, now: Time) {
+        self.stream += id;
         for account in &mut self.accounts {
-            if account.replica == replica {
-                account.digest.iter_mut().for_each(|digest| *digest += id);
-                if !is_new && account.lag.remove(&id).is_none() {
-                    self.changed_at = now;
-                    is_comparison_outdated = account.was_compared_early;
-                }
-            } else if is_new {
+            if account.lead.remove(&id).is_none() {
                 account.lag.insert(id, now);
             }
         }
-        if is_comparison_outdated {
-            self.discard_reports();
+    }
+
+    /// Records that `replica` has pushed or announced an event. With `is_awaited`, the edge expects
+    /// to pass that on soon. Returns false if `replica` is not one of the topic.
+    pub fn record_stored(
+        &mut self,
+        replica: Peer,
+        id: EventId,
+        is_awaited: bool,
+        now: Time,
+    ) -> bool {
+        let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) else {
+            return false;
+        };
+        account.digest.iter_mut().for_each(|digest| *digest += id);
+        let is_delta_constant = account.lag.remove(&id).is_some()
+            || (is_awaited && account.lead.insert(id, now).is_none());
+        if !is_delta_constant {
+            self.changed_at = now;
+            if account.was_compared_early {
+                self.discard_reports();
+            }
         }
+        true
     }
 
     /// Returns what a device misses if it subscribes and then compares only with `replica`: events
@@ -183,17 +206,21 @@ impl DigestTracker {
         get_status: impl Fn(Peer) -> ReplicaStatus,
         now: Time,
     ) -> Vec<ReplicaVersion> {
-        let mut has_lost_replica = false;
+        let (mut has_lost_replica, mut is_comparison_outdated) = (false, false);
         for account in &mut self.accounts {
             let is_reachable = get_status(account.replica) != ReplicaStatus::Unreachable;
             has_lost_replica |=
                 std::mem::replace(&mut account.is_reachable, is_reachable) && !is_reachable;
-            let expired = account.lag.extract_if(.., |_, time| now >= *time + LAG_TIMEOUT);
-            if expired.count() > 0 && is_reachable {
+            let [lag_count, lead_count] = [&mut account.lag, &mut account.lead]
+                .map(|events| events.extract_if(.., |_, time| now >= *time + LAG_TIMEOUT).count());
+            if lag_count + lead_count > 0 && is_reachable {
                 self.changed_at = now;
             }
+            is_comparison_outdated |= lead_count > 0 && account.was_compared_early;
         }
-        if has_lost_replica {
+        if is_comparison_outdated {
+            self.discard_reports();
+        } else if has_lost_replica {
             self.record_loss();
         }
         let digest_deltas = Vec::from_iter(self.accounts.iter().map(|account| {
@@ -236,7 +263,7 @@ impl DigestTracker {
         let [(digest_delta, _)] = self.reported[..] else { return false };
         let is_equal =
             |account: &Account| account.get_digest_delta(self.stream) == Some(digest_delta);
-        self.accounts.iter().all(|account| account.lag.is_empty() && is_equal(account))
+        self.accounts.iter().all(|it| it.lag.is_empty() && it.lead.is_empty() && is_equal(it))
     }
 
     fn is_only_report(&self, digest_delta: Option<Digest>) -> bool {

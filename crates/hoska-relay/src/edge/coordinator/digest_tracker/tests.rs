@@ -10,6 +10,8 @@ use super::*;
 
 const REPLICA_COUNT: usize = 3;
 const EVENT_COUNT: u8 = 6;
+/// The replicas of the later seeds also announce events.
+const PUSH_SEED_COUNT: u64 = 20_000;
 
 #[derive(Default)]
 struct Replica {
@@ -19,10 +21,13 @@ struct Replica {
     /// The subscribers whose comparisons it has not read yet.
     queries: VecDeque<usize>,
     output: VecDeque<Frame>,
+    is_announcing: bool,
 }
 
 enum Frame {
     Push(EventId),
+    Announce(EventId),
+    Resend(EventId),
     Digest(Digest),
 }
 
@@ -95,6 +100,9 @@ impl Model {
         let replica = &mut self.replicas[index];
         match &mut replica.unreported {
             _ if !replica.events.insert(id) => {}
+            _ if is_pushed && replica.is_announcing => {
+                replica.output.push_back(Frame::Announce(id))
+            }
             _ if is_pushed => replica.output.push_back(Frame::Push(id)),
             Some(unreported) => *unreported += id,
             None => replica.output.push_back(Frame::Digest(replica.events.iter().copied().sum())),
@@ -133,7 +141,15 @@ impl Model {
                     subscriber.known_ids.insert(id.to_short());
                 }
             }
-            None => {}
+            Some(Frame::Announce(id)) => {
+                let is_awaited = !self.recent_events.contains(&id);
+                self.tracker.record_stored(to_peer(index), id, is_awaited, self.now);
+            }
+            Some(Frame::Resend(id)) if self.recent_events.insert(id) => {
+                self.tracker.record_delivery(id, self.now);
+                self.subscribers.iter_mut().for_each(|it| _ = it.known_ids.insert(id.to_short()));
+            }
+            Some(Frame::Resend(_)) | None => {}
         }
     }
 
@@ -147,7 +163,7 @@ impl Model {
 
 #[test]
 fn subscribers_obtain_every_stored_event_in_any_order_of_changes_and_frames() {
-    for seed in 0..20_000 {
+    for seed in 0..3 * PUSH_SEED_COUNT {
         let (mut model, mut rng) = (Model::default(), StdRng::seed_from_u64(seed));
         model.is_replicating = seed % 2 == 1;
         for replica in &mut model.replicas {
@@ -158,6 +174,13 @@ fn subscribers_obtain_every_stored_event_in_any_order_of_changes_and_frames() {
         model.tracker.set_replicas((0..REPLICA_COUNT).map(to_peer), model.now);
         for _ in 0..rng.random_range(0..60) {
             let index = rng.random_range(0..REPLICA_COUNT);
+            if seed >= PUSH_SEED_COUNT {
+                let (replica, id) = (&mut model.replicas[index], draw_event(&mut rng));
+                replica.is_announcing = rng.random_bool(0.6);
+                if replica.events.contains(&id) && rng.random_bool(0.1) {
+                    replica.output.push_back(Frame::Resend(id));
+                }
+            }
             match rng.random_range(0..13) {
                 0 => {
                     model.subscribers.push(Subscriber::default());

@@ -1,0 +1,85 @@
+//! Selects for each partition the replica that pushes its messages to this edge. The other replicas
+//! announce their IDs, which exposes a pusher that omits or delays one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hoska_wire::placement::get_partition;
+use hoska_wire::{RelayId, Topic};
+
+use super::Coordinator;
+use super::routes::RouteReplica;
+use crate::endpoint::Time;
+use crate::message::Peer;
+use crate::partition_set::{PartitionSet, iter_partitions};
+use crate::protocol::PeerFrame;
+use crate::workers::Io;
+
+/// A pusher that was late is avoided for this long.
+const PENALTY_PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Pushers {
+    /// Indexed by partition. With `None`, every replica of the route pushes.
+    by_partition: Vec<Option<Peer>>,
+    /// The last [`PeerFrame::AnnounceOnly`] of each link, unless that was empty.
+    announced_partitions: BTreeMap<Peer, PartitionSet>,
+    penalty_end_times: BTreeMap<RelayId, Time>,
+}
+
+impl Pushers {
+    /// Returns the only replica that pushes the messages of `topic`, or `None` if all do.
+    pub fn find_pusher(&self, topic: &Topic) -> Option<Peer> {
+        *self.by_partition.get(usize::from(get_partition(topic)))?
+    }
+}
+
+impl Coordinator {
+    /// Avoids `late_pushers` from now on, and returns to those whose penalties have ended.
+    pub(super) fn update_penalties(&mut self, io: &mut Io, late_pushers: &[RelayId], now: Time) {
+        let end_times = &mut self.pushers.penalty_end_times;
+        let ended_count = end_times.extract_if(.., |_, time| *time <= now).count();
+        end_times.extend(late_pushers.iter().map(|id| (*id, now + PENALTY_PERIOD)));
+        if ended_count > 0 || !late_pushers.is_empty() {
+            self.select_pushers(io, now);
+        }
+    }
+
+    /// Selects the pushers for the current routes, and tells each replica of its changes.
+    pub(super) fn select_pushers(&mut self, io: &mut Io, now: Time) {
+        let (own_id, directory) = (self.context.id, io.peers.topology().directory());
+        let zone = directory.find_relay(&own_id).map(|relay| &relay.zone);
+        let same_zone_relays = directory.relays.iter().filter(|relay| Some(&relay.zone) == zone);
+        let same_zone_ids = BTreeSet::from_iter(same_zone_relays.map(|relay| relay.id));
+        // An edge prefers the same relays in all partitions, so that their pushes share writes.
+        let to_preference = |replica: &&RouteReplica| {
+            let id = replica.peer.id;
+            let distance: [u8; 8] = std::array::from_fn(|index| id.0[index] ^ own_id.0[index]);
+            let is_silent = !io.peers.is_responsive(replica.peer) || io.peers.is_suspected(&id);
+            let penalty_end_time = self.pushers.penalty_end_times.get(&id);
+            let is_remote_zone = !same_zone_ids.contains(&id);
+            (is_silent, replica.is_full, penalty_end_time, replica.role, is_remote_zone, distance)
+        };
+        let mut announced_partitions = BTreeMap::<Peer, PartitionSet>::new();
+        let pushers = iter_partitions().zip(&self.routes).map(|(partition, route)| {
+            // The replicas of such a route get different events.
+            let replicas = if route.depends_on_one_primary() { &[] } else { route.replicas() };
+            let pusher = replicas.iter().min_by_key(to_preference)?.peer;
+            for peer in route.iter_peers().filter(|peer| *peer != pusher && peer.link.is_some()) {
+                announced_partitions.entry(peer).or_default().insert(partition);
+            }
+            Some(pusher)
+        });
+        self.pushers.by_partition = pushers.collect();
+        let mut previous = std::mem::take(&mut self.pushers.announced_partitions);
+        for (&peer, &partitions) in &announced_partitions {
+            if previous.remove(&peer) != Some(partitions) {
+                io.peers.send_frame(peer, PeerFrame::AnnounceOnly(partitions));
+            }
+        }
+        io.peers
+            .send_to_all(previous.into_keys(), PeerFrame::AnnounceOnly(PartitionSet::default()));
+        self.pushers.announced_partitions = announced_partitions;
+        self.request_from_new_pushers(io, now);
+    }
+}
