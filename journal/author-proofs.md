@@ -53,6 +53,6 @@ Former members learn which device makes each rotation. A malicious member can bl
 
 - An exclusion under a key of an earlier release has only its announcement, which still stops counting when its sender is excluded.
 - A removal that is saved only after its author's final cutoff blocks nobody. It is void by then, and its target is dropped rather than removed.
-- A former member's flood of signed exclusions can displace the proof of a removal that has no guarantor yet. See [the flood](bugs/flood-hides-a-removal-from-a-joiner.md).
+- A former member's flood of signed exclusions grows the store. It could also displace the proof of a removal, until [that bound was removed](bugs/flood-hides-a-removal-from-a-joiner.md).
 - A former member can sign a false exclusion under an honest key that a joiner cannot open. The joiner then waits until a holder of that key connects.
 - If no holder of the key returns, only a dismissal or a successor group ends the wait.

@@ -1,6 +1,6 @@
 # A flood hides an unopened removal from a joiner
 
-Rank 1. Status: fixed for floods that need no secret. A flood that a member or former member signs is open. No release has had it.
+Rank 1. Status: fixed. No release has had it.
 
 **Found by** reading, after [author proofs](../author-proofs.md) had replaced announcements.
 
@@ -29,8 +29,19 @@ While a group has such a row, the sealing check treats its sync as unconfirmed. 
 
 **Cost.** A joiner downloads the expired control events twice, and the transaction of the create event lists them all. That was not measured with 1,000,000 events.
 
-**Open.** `unopened_events` keeps the newest 4,096 exclusions without a guarantor. A removal has none while its key or its signer's admission is missing, and a former member has the proof key. Its
+**The signed flood.** `unopened_events` kept the newest 4,096 exclusions without a guarantor. A removal has none while its key or its signer's admission is missing, and a former member has the proof key. Its
 4,096 signed leaves under a withheld key delete the removal's row, and only the arrival of its key reads that proof again, if the removal is still held. The test has an expired removal; the case of a
 missing signer follows from the code. More rows would make each evaluation slower. A fix must track deleted rows like discarded events, without letting a continuous flood block sends.
 
-**Tests.** `membership_faults/floods.rs`. Its last test is the expected failure for the open case.
+| Option | Result |
+|---|---|
+| Block once the bound is hit | Any former member could stop every member for good, because its events are unopened for all, and it can repeat them after each dismissal. |
+| A bound per signer | A stranger's device costs one key generation, and the real remover looks like a stranger until its admission arrives. |
+| Delete a row after a sync has left it unattributed | A relay delivers events that it cannot store yet, so a removal can precede its key by longer than a sync. |
+| **Keep every row, and cache its verdict** | Chosen. |
+
+The bound protected little. Whoever has the proof key can also author valid backdated events, which are kept for good and are evaluated with every change. So a row now stays until its event is
+evaluated, and the only bound is the disk, at which the device refuses input. A row without a guarantor is judged again when a control event is applied, when its key arrives, or when another
+row gains a guarantor. A former member's flood of proofs therefore costs one verdict per event, and one pass over all rows per applied control event. That pass holds the proofs in memory. It was not timed.
+
+**Tests.** `membership_faults/floods.rs`.

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 7] = [
+const MIGRATIONS: [&[&str]; 8] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -41,6 +41,7 @@ const MIGRATIONS: [&[&str]; 7] = [
         include_str!("schema/v7/receipts.sql"),
         include_str!("schema/v7/sealing.sql"),
     ],
+    &[include_str!("schema/v8/sealing.sql")],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

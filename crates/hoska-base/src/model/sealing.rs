@@ -111,6 +111,16 @@ impl SealingBlocker {
         Self { is_held: true, message, ..self }
     }
 
+    /// Like [`Self::into_held`], for a group whose hold has ended without a confirmation by relays.
+    pub fn into_held_until_confirmation(self) -> Self {
+        let message = format!(
+            "{}; the group has been switched to send without that, but possibly by an admin who \
+             has been removed, so this device sends only if you accept the switch",
+            self.message
+        );
+        Self { is_held: true, message, ..self }
+    }
+
     /// Returns the message, unless this is an ordinary wait for a connection.
     pub fn to_warning(&self) -> Option<String> {
         (self.is_held || !self.kind.is_transient()).then(|| self.message.clone())

@@ -149,6 +149,7 @@ impl Transaction<'_> {
         self.review_failed_drafts(group)?;
         self.resume_key_requests(group)?;
         if is_live {
+            self.update_holds(group)?;
             self.schedule_log_delivery(group)?;
             self.schedule_merge(group)?;
             self.notify_unaware_devices(group)?;

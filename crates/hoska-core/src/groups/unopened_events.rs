@@ -1,19 +1,20 @@
 //! The verified author proofs of the control events that this device has not applied, and the verdicts
-//! on them. A row outlasts the expiry of its event. See `journal/author-proofs.md`.
+//! on them. See `journal/author-proofs.md`.
+//!
+//! Any row may turn out to be a removal, so it stays until its event is evaluated, also beyond that
+//! event's expiry. Any former member can sign proofs, so a row without a guarantor is judged again only
+//! when its verdict can have changed.
+
+use std::collections::BTreeSet;
 
 use hoska_base::Error;
 use hoska_gate::{Batch, Outcome, State};
 use hoska_group::{Author, DeviceId, Group, UnopenedEvent, UnopenedVerdict, UserId, UserLog};
-use hoska_store::decode;
 use hoska_wire::envelope::Preamble;
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
 use crate::events::damage::parse_intact;
 use crate::rows::query_decoded;
-
-/// Any former member can sign proofs. So a group keeps this many of the newest rows for each
-/// combination of having a guarantor and being an exclusion.
-const MAX_EVENT_COUNT: usize = 4096;
 
 /// An event or announcement that keeps this device from sealing.
 pub struct BlockingEvent {
@@ -34,7 +35,7 @@ pub struct BlockingEvent {
 pub fn record_event(gate: &Batch, group: &Group, envelope: &Envelope) -> Result<bool, Error> {
     let id = envelope.id();
     if !envelope.header().has_proof() {
-        return has_key(gate, group.id(), id);
+        return Ok(false);
     }
     if gate.has_row("SELECT 1 FROM unopened_events WHERE id = ?", [id.0])? {
         return Ok(false);
@@ -70,6 +71,13 @@ pub fn delete_event(gate: &Batch, id: EventId) -> Result<bool, Error> {
     Ok(gate.execute("DELETE FROM unopened_events WHERE id = ?", [id.0])? > 0)
 }
 
+/// Makes the next [`update_verdicts`] judge the events under the key `key_id`, which has arrived.
+/// Returns true if there is one.
+pub fn invalidate_verdicts(gate: &Batch, key_id: EventId) -> Result<bool, Error> {
+    let update = "UPDATE unopened_events SET judged_event_count = 0 WHERE key_id = ?";
+    Ok(gate.execute(update, [key_id.0])? > 0)
+}
+
 /// Judges the rows of `group` again, and returns the logs with a revocation that their proofs have.
 /// `deferred_users` are the excluded users about whom this device has deferred a decision.
 pub fn update_verdicts(
@@ -77,44 +85,56 @@ pub fn update_verdicts(
     group: &Group,
     deferred_users: &[UserId],
 ) -> Result<Vec<UserLog>, Error> {
-    let query = "SELECT event FROM unopened_events WHERE topic = ?";
-    let rows: Vec<Vec<u8>> = gate.query_all(query, [group.id().0], |row| row.get(0))?;
-    if rows.is_empty() {
-        return Ok(Vec::new());
+    let mut rows = load_rows(gate, group, group.count_events())?;
+    let mut verdicts = group.judge_unopened_events(&rows.events);
+    // Any other row may follow an event that has gained a guarantor, and inherit that.
+    if (rows.events.iter().zip(&verdicts))
+        .any(|(event, it)| it.guarantor.is_some() && !rows.guaranteed_ids.contains(&event.id))
+    {
+        rows = load_rows(gate, group, group.count_events() + 1)?;
+        verdicts = group.judge_unopened_events(&rows.events);
     }
-    let (row_count, mut events) = (rows.len(), Vec::new());
-    for bytes in rows {
-        let event: UnopenedEvent = decode(&bytes)?;
-        if let Some(State::Settled(_)) = gate.get_state(event.id)? {
-            delete_event(gate, event.id)?;
+    for (event, verdict) in rows.events.iter().zip(verdicts) {
+        let is_late = verdict.guarantor.is_some_and(|it| deferred_users.contains(&it.user));
+        store_verdict(gate, group, event.id, verdict, is_late)?;
+    }
+    let logs = rows.events.into_iter().flat_map(|event| event.proof.logs);
+    Ok(logs.filter(UserLog::has_exclusions).collect())
+}
+
+/// The rows whose keys the device has.
+#[derive(Default)]
+struct Rows {
+    events: Vec<UnopenedEvent>,
+    /// Those whose stored verdict has a guarantor.
+    guaranteed_ids: BTreeSet<EventId>,
+}
+
+/// Loads the rows whose `judged_event_count` is below `event_count`, and settles those that need no verdict.
+fn load_rows(gate: &Batch, group: &Group, event_count: usize) -> Result<Rows, Error> {
+    let query = "SELECT id, key_id, guarantor_user NOT NULL FROM unopened_events
+                 WHERE topic = ? AND judged_event_count < ? ORDER BY +rowid";
+    let entries: Vec<([u8; 32], [u8; 32], bool)> =
+        gate.query_all(query, (group.id().0, event_count), |row| row.try_into())?;
+    let mut rows = Rows::default();
+    for (id, key_id, has_guarantor) in entries {
+        let (id, key_id) = (EventId(id), EventId(key_id));
+        if let Some(State::Settled(_)) = gate.get_state(id)? {
+            delete_event(gate, id)?;
         // An event without its key counts for nothing, because its author may be lost before the upload.
-        } else if matches!(
-            gate.get_state(event.key_id)?,
-            None | Some(State::Settled(Outcome::Rejected))
-        ) {
-            store_verdict(gate, event.id, UnopenedVerdict::default(), false)?;
+        } else if matches!(gate.get_state(key_id)?, None | Some(State::Settled(Outcome::Rejected)))
+        {
+            store_verdict(gate, group, id, UnopenedVerdict::default(), false)?;
         } else {
-            events.push(event);
+            rows.events.extend(find_event(gate, id)?);
+            rows.guaranteed_ids.extend(has_guarantor.then_some(id));
         }
     }
-    for (event, verdict) in events.iter().zip(group.judge_unopened_events(&events)) {
-        let is_late = verdict.guarantor.is_some_and(|it| deferred_users.contains(&it.user));
-        store_verdict(gate, event.id, verdict, is_late)?;
-    }
-    if row_count > MAX_EVENT_COUNT {
-        gate.execute(
-            "DELETE FROM unopened_events WHERE rowid IN (SELECT position FROM (
-                 SELECT rowid AS position, row_number() OVER (
-                     PARTITION BY guarantor_user IS NULL, is_exclusion ORDER BY rowid DESC) AS age
-                 FROM unopened_events WHERE topic = ?) WHERE age > ?)",
-            (group.id().0, MAX_EVENT_COUNT),
-        )?;
-    }
-    Ok(events
-        .into_iter()
-        .flat_map(|event| event.proof.logs)
-        .filter(UserLog::has_exclusions)
-        .collect())
+    Ok(rows)
+}
+
+fn find_event(gate: &Batch, id: EventId) -> Result<Option<UnopenedEvent>, Error> {
+    query_decoded(gate, "SELECT event FROM unopened_events WHERE id = ?", [id.0])
 }
 
 /// Lists the events that block `topic`, as of the last call of [`update_verdicts`].
@@ -130,36 +150,31 @@ pub fn list_blocking_events(gate: &Batch, topic: Topic) -> Result<Vec<BlockingEv
 
 /// Returns the logs in the proof of the event `id`.
 pub fn list_proof_logs(gate: &Batch, id: EventId) -> Result<Vec<UserLog>, Error> {
-    let query = "SELECT event FROM unopened_events WHERE id = ?";
-    let event = query_decoded::<UnopenedEvent>(gate, query, [id.0])?;
-    Ok(event.map(|event| event.proof.logs).unwrap_or_default())
-}
-
-/// Returns true if a row of `topic` is that of the key `key_id` or of an event under it.
-pub fn has_key(gate: &Batch, topic: Topic, key_id: EventId) -> Result<bool, Error> {
-    let query = "SELECT 1 FROM unopened_events WHERE topic = ? AND key_id = ?";
-    Ok(gate.has_row(query, (topic.0, key_id.0))?)
+    Ok(find_event(gate, id)?.map(|event| event.proof.logs).unwrap_or_default())
 }
 
 /// Returns true if `topic` has an unopened key with a guarantor.
 pub fn has_guaranteed_key(gate: &Batch, topic: Topic) -> Result<bool, Error> {
-    let query =
-        "SELECT 1 FROM unopened_events WHERE topic = ? AND id = key_id AND guarantor_user NOT NULL";
+    let query = "SELECT 1 FROM unopened_events WHERE topic = ? AND judged_event_count = 0
+         AND id = key_id AND guarantor_user NOT NULL";
     Ok(gate.has_row(query, [topic.0])?)
 }
 
 fn store_verdict(
     gate: &Batch,
+    group: &Group,
     id: EventId,
     verdict: UnopenedVerdict,
     is_late: bool,
 ) -> Result<(), Error> {
     let (user, device) = verdict.guarantor.map(|it| (it.user.0, it.device.0)).unzip();
+    // Each pass needs the rows with a guarantor, because later events inherit it.
+    let event_count = if user.is_some() { 0 } else { group.count_events() };
     gate.execute(
         "UPDATE unopened_events SET guarantor_user = ?2, guarantor_device = ?3, is_blocking = ?4,
-         is_late = ifnull(is_late, ?5) WHERE id = ?1
-         AND (is_late IS NULL OR (guarantor_user, guarantor_device, is_blocking) IS NOT (?2, ?3, ?4))",
-        (id.0, user, device, verdict.is_blocking, is_late),
+         is_late = ifnull(is_late, ?5), judged_event_count = ?6 WHERE id = ?1 AND (is_late IS NULL
+         OR (guarantor_user, guarantor_device, is_blocking, judged_event_count) IS NOT (?2, ?3, ?4, ?6))",
+        (id.0, user, device, verdict.is_blocking, is_late, event_count),
     )?;
     Ok(())
 }

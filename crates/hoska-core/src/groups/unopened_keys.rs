@@ -55,7 +55,7 @@ impl Transaction<'_> {
         // The events under a key may have arrived before the create event, and the key only now.
         if envelope.key_seal().is_some() {
             unopened_events::record_held_events(&self.gate, &group, vec![envelope.id()])?;
-            if unopened_events::has_key(&self.gate, group.id(), envelope.id())? {
+            if unopened_events::invalidate_verdicts(&self.gate, envelope.id())? {
                 self.changed_groups.insert(group.id());
             }
         }

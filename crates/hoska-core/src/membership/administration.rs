@@ -53,18 +53,33 @@ impl Engine {
 
     /// Sets what the group's devices do with a draft when relays cannot confirm the members. It needs
     /// an admin, and no connection: otherwise a group that holds its drafts could never send without relays.
+    ///
+    /// Other devices follow a switch to `allow` once relays have confirmed that its author was an admin.
+    /// Until then, any member can call this with `allow` to accept the switch on its own device.
     pub fn set_unsynced_sealing(
         &mut self,
         group_id: GroupId,
         setting: UnsyncedSealing,
     ) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
-            transaction.check_not_blocked(group_id)?;
-            transaction.rotate_before_membership_event(group_id)?;
-            transaction.author_events(group_id, |group, local, rng| {
-                group.set_unsynced_sealing(local, setting == UnsyncedSealing::Hold, rng)
-            })
+            let is_held = setting == UnsyncedSealing::Hold;
+            let is_acceptance = !is_held
+                && !transaction.get_joined_group(group_id)?.holds_unsynced_drafts()
+                && transaction.has_unconfirmed_release(group_id)?;
+            if !is_acceptance {
+                transaction.get_joined_group(group_id)?;
+                transaction.check_not_blocked(group_id)?;
+                transaction.rotate_before_membership_event(group_id)?;
+                transaction.author_events(group_id, |group, local, rng| {
+                    group.set_unsynced_sealing(local, is_held, rng)
+                })?;
+                transaction.update_changed_groups()?;
+            }
+            if !is_held {
+                transaction.confirm_releases(group_id)?;
+                transaction.memory.groups_with_work.insert(group_id);
+            }
+            Ok(())
         })
     }
 

@@ -43,7 +43,8 @@ impl Engine {
             let group_id = authored.group;
             transaction.submit_admission(authored, admission)?;
             if let Some(predecessor) = group.predecessor
-                && transaction.find_group(predecessor)?.is_some_and(|it| it.holds_unsynced_drafts())
+                && let Some(predecessor) = transaction.find_group(predecessor)?
+                && transaction.holds_drafts(&predecessor)?
             {
                 transaction.author_events(group_id, |group, local, rng| {
                     group.set_unsynced_sealing(local, true, rng)

@@ -5,7 +5,7 @@ use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_group::SyncProgress;
 use hoska_wire::Topic;
 
-use super::permit::Timing;
+use super::permit::{Timing, describe_hold};
 use crate::transaction::Transaction;
 
 /// Returns what keeps the outbox queued. While no relay has synced a group that holds its drafts, that
@@ -17,8 +17,15 @@ pub(crate) fn report_outbox_blocker(
     let Some(blocker) = transaction.find_outbox_blocker(topic, Timing::AfterSync)? else {
         return Ok(None);
     };
-    let becomes_held = (blocker.kind, blocker.is_held) == (BlockerKind::Unsynced, false)
-        && transaction.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
-        && transaction.get_joined_group(topic)?.holds_unsynced_drafts();
-    Ok(Some(if becomes_held { blocker.into_held() } else { blocker }))
+    if (blocker.kind, blocker.is_held) != (BlockerKind::Unsynced, false)
+        || transaction.memory.get_sync_progress(topic) != SyncProgress::FilesOnly
+    {
+        return Ok(Some(blocker));
+    }
+    let group = transaction.get_joined_group(topic)?;
+    Ok(Some(if transaction.holds_drafts(&group)? {
+        describe_hold(&group, blocker)
+    } else {
+        blocker
+    }))
 }

@@ -77,6 +77,7 @@ impl Transaction<'_> {
             return Ok(());
         }
 
+        self.review_releases(topic)?;
         self.share_requested_keys(topic)?;
         self.answer_key_requests(topic)?;
         self.invite_unconfirmed_users(topic)?;
@@ -154,6 +155,7 @@ impl Transaction<'_> {
             self.memory.groups_with_work.insert(self.memory.get_inbox());
         }
         self.memory.groups_with_work.extend(self.list_groups_with_due_invitations()?);
+        self.memory.groups_with_work.extend(self.list_groups_with_releases()?);
         self.load_invitee_inboxes()?;
         self.load_reviews()
     }

@@ -7,6 +7,7 @@ pub(crate) mod draft_identity;
 pub(crate) mod drafts;
 pub(crate) mod evidence;
 pub(crate) mod group_work;
+pub(crate) mod holds;
 pub(crate) mod invitations;
 pub(crate) mod operation_states;
 pub(crate) mod operations;

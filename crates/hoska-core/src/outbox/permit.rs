@@ -100,10 +100,10 @@ impl Transaction<'_> {
         let is_lookup_the_cause =
             lookups.0 < sync.0 || (has_relays && lookups.0 == Evidence::Awaited);
         let (evidence, kind, users) = if is_lookup_the_cause { lookups } else { sync };
-        let is_held = evidence == Evidence::Unavailable && group.holds_unsynced_drafts();
+        let is_held = evidence == Evidence::Unavailable && self.holds_drafts(&group)?;
         if evidence == Evidence::Awaited || is_held {
             let blocker = SealingBlocker::new(kind, users, Vec::new());
-            return Ok(Err(if is_held { blocker.into_held() } else { blocker }));
+            return Ok(Err(if is_held { describe_hold(&group, blocker) } else { blocker }));
         }
         // Only relays can bring a ratification.
         if matches!((subject, timing), (Subject::Message, Timing::AfterSync))
@@ -145,6 +145,13 @@ impl Transaction<'_> {
         })
     }
 
+    /// Returns true if a quorum of relays has confirmed that the device has the group's control events.
+    /// It also needs [`Self::has_current_round`].
+    pub(crate) fn has_evidence(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.memory.has_confirmed_sync(topic)
+            && !discarded_events::has_events(&self.gate, topic)?)
+    }
+
     fn assess_sync(&mut self, topic: Topic, timing: Timing) -> Result<Evidence, Error> {
         let is_current = match timing {
             Timing::Immediate => self.has_current_round(topic)?,
@@ -152,10 +159,7 @@ impl Transaction<'_> {
                 self.has_current_round(topic)? && !self.has_queued_removals(topic)?
             }
         };
-        let is_confirmed = is_current
-            && self.memory.has_confirmed_sync(topic)
-            && !discarded_events::has_events(&self.gate, topic)?;
-        Ok(if is_confirmed {
+        Ok(if is_current && self.has_evidence(topic)? {
             Evidence::Confirmed
         } else if is_current || (timing == Timing::Immediate && !self.awaits_freshness(topic)?) {
             Evidence::Unavailable
@@ -211,6 +215,14 @@ impl Transaction<'_> {
 /// Returns true if [`Transaction::check_can_queue`] passes for `blocker`.
 pub fn allows_queuing(blocker: &SealingBlocker) -> bool {
     blocker.kind.is_transient() || blocker.kind == BlockerKind::UnopenedKey
+}
+
+/// Returns `blocker` as one that the group's setting keeps, or the unconfirmed end of that setting.
+pub(crate) fn describe_hold(group: &Group, blocker: SealingBlocker) -> SealingBlocker {
+    match group.holds_unsynced_drafts() {
+        true => blocker.into_held(),
+        false => blocker.into_held_until_confirmation(),
+    }
 }
 
 fn describe_reverted_exclusion(group: &Group) -> SealingBlocker {

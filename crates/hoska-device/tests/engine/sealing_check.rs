@@ -104,15 +104,41 @@ fn held_draft_survives_an_export_and_a_timeout_and_excludes_the_removed_member()
 }
 
 #[test]
-fn admin_releases_held_drafts_without_relays() {
+fn member_accepts_an_admins_release_without_relays() {
     let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
     [&mut alice, &mut bob].into_iter().for_each(|peer| disconnect(peer, group));
     bob.queue_draft(group, build_message("help"));
     assert!(bob.set_unsynced_sealing(group, UnsyncedSealing::Allow).is_err());
     alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    alice.queue_draft(group, build_message("switched"));
     bob.pull(&mut alice);
+    assert_eq!(bob.get_texts(group), ["switched"]);
+    assert_eq!(get_setting(&mut bob, group), UnsyncedSealing::Allow);
+    assert_eq!(find_blocker(&mut bob, group), Some((BlockerKind::Unsynced, true)));
+    bob.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
     alice.pull(&mut bob);
-    assert_eq!(alice.get_texts(group), ["help"]);
+    assert_eq!(alice.get_texts(group), ["switched", "help"]);
+}
+
+#[test]
+fn release_counts_after_a_later_sync_with_a_quorum() {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
+    alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
+    let is_held = |bob: &mut Peer| {
+        disconnect(bob, group);
+        let id = bob.queue_draft(group, build_message("help"));
+        bob.export();
+        bob.get_operation(id).unwrap().state == OperationState::Queued
+    };
+    // The round that is current when the release arrives may precede the removal of its author.
+    bob.pull(&mut alice);
+    bob.finish_work();
+    assert!(is_held(&mut bob));
+    sync_by_timeout(&mut bob, group);
+    let mut bob = Peer::open_with_environment(bob.close(), build_environment("restarted"));
+    assert!(is_held(&mut bob));
+    bob.finish_sync(group);
+    assert!(!is_held(&mut bob));
 }
 
 #[test]
@@ -279,6 +305,8 @@ fn hold_outlasts_a_stale_removal_of_its_author_until_an_admin_ends_it() {
 
     alice.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
     member.pull(&mut alice);
+    assert_eq!(get_setting(&mut member, group), UnsyncedSealing::Allow);
+    member.set_unsynced_sealing(group, UnsyncedSealing::Allow).unwrap();
     alice.pull(&mut member);
     assert_eq!(alice.get_texts(group), ["held"]);
 }
@@ -309,9 +337,7 @@ fn successor_group_has_the_setting_of_its_predecessor() {
     }
 }
 
-/// An expected failure: the switch to `allow` works offline, so it also works for a removed admin.
 #[test]
-#[should_panic(expected = "the removed admin reads the held draft")]
 fn removed_admin_does_not_release_the_draft_of_a_member_who_lacks_the_removal() {
     let (group, [mut alice, mut admin, mut member]) = create_group_with_two_admins();
     alice.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
@@ -322,6 +348,26 @@ fn removed_admin_does_not_release_the_draft_of_a_member_who_lacks_the_removal() 
     member.pull(&mut admin);
     admin.pull(&mut member);
     assert!(admin.get_texts(group).is_empty(), "the removed admin reads the held draft");
+}
+
+#[test]
+fn removed_admin_does_not_end_a_hold_by_making_it_void() {
+    let (group, [mut alice, mut senior, mut member]) = create_group_with_two_admins();
+    let mut junior = Peer::create_user("junior");
+    alice.add_members(group, &[junior.get_contact()], Role::Admin).unwrap();
+    alice.finish_sync(group);
+    [&mut senior, &mut junior].into_iter().for_each(|peer| peer.pull(&mut alice));
+    junior.set_unsynced_sealing(group, UnsyncedSealing::Hold).unwrap();
+    [&mut alice, &mut member].into_iter().for_each(|peer| peer.pull(&mut junior));
+    alice.remove(group, &mut senior);
+    // Its cutoff is final without the setting, so nobody ratifies that.
+    senior.remove(group, &mut junior);
+    senior.finish_sync(group);
+    member.queue_draft(group, build_message("held"));
+    member.pull(&mut senior);
+    assert_eq!(get_setting(&mut member, group), UnsyncedSealing::Allow);
+    senior.pull(&mut member);
+    assert!(senior.get_texts(group).is_empty(), "the removed admin reads the held draft");
 }
 
 /// An expected failure: the lookup for a sealed grant delays all work of its group.

@@ -217,6 +217,11 @@ impl Group {
         is_valid.then_some(()).ok_or(Rejection::InvalidParent(parent.id()))
     }
 
+    /// Counts the applied events.
+    pub fn count_events(&self) -> usize {
+        self.dag.iter_nodes().count()
+    }
+
     /// Returns a number that grows with every event that can alter [`Self::get_current_view`] or
     /// [`Self::find_cutoffs`]. Plain rotations do not.
     pub fn count_changes(&self) -> usize {

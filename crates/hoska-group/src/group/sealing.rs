@@ -17,6 +17,7 @@ pub(super) struct SealingState {
     creator_removals: Vec<CreatorRemoval>,
     undecided_users: Vec<UserId>,
     hold_ids: Vec<EventId>,
+    past_hold_ids: Vec<EventId>,
 }
 
 impl Group {
@@ -66,6 +67,16 @@ impl Group {
         !self.get_sealing_state().hold_ids.is_empty()
     }
 
+    /// Lists the settings by which [`Self::holds_unsynced_drafts`] is true.
+    pub fn list_holds(&self) -> &[EventId] {
+        &self.get_sealing_state().hold_ids
+    }
+
+    /// Like [`Self::list_holds`], with the settings that a release has ended.
+    pub fn list_past_holds(&self) -> &[EventId] {
+        &self.get_sealing_state().past_hold_ids
+    }
+
     /// Sets [`Self::holds_unsynced_drafts`].
     pub fn set_unsynced_sealing(
         &self,
@@ -90,6 +101,7 @@ impl Group {
                 creator_removals: evaluation.list_creator_removals(),
                 undecided_users: evaluation.select_undecided_users(users.collect()),
                 hold_ids: evaluation.list_holds(),
+                past_hold_ids: evaluation.list_past_holds(),
             }
         })
     }

@@ -53,6 +53,8 @@ impl Evaluation<'_> {
                     change_log.precedes(grant.change, live.change)
                         && causes.iter().all(|&cause| !change_log.precedes(cause, live.change))
                 };
+                let starts = causes.iter().map(|&cause| change_log.to_start(grant, cause));
+                changes.extend(starts.filter(|&start| self.has_objected_restoration(user, start)));
                 if live_grants.iter().any(is_unaware) {
                     changes.extend(causes);
                 }
@@ -62,6 +64,18 @@ impl Evaluation<'_> {
         let grants = live_grants.iter().map(|grant| grant.change);
         let ends = grants.chain(change_log.ratifying_changes.iter().copied()).collect();
         Some(GapStart { user, changes, ends })
+    }
+
+    /// Returns true if an admin who was excluded concurrently has restored `user` since `start`. Its
+    /// grant makes a member, and no device shares a key for it.
+    fn has_objected_restoration(&mut self, user: UserId, start: ChangeIndex) -> bool {
+        let change_log = self.change_log;
+        change_log.get_record(user).restorations.iter().any(|&(change, ref since)| {
+            self.past.contains(change)
+                && since.contains(&start)
+                && !self.list_objections(change).is_empty()
+                && !self.is_void(change)
+        })
     }
 
     /// Returns the `since` of a restoration of the gap.
@@ -103,10 +117,8 @@ impl Evaluation<'_> {
         let result = self.list_restorations(user, key_past).into_iter().any(|restoration| {
             let chain = change_log.iter_authority_chain(restoration);
             let authors = chain.map(|change| change_log.changes[change].author.user);
-            // Its author had lost the role under that key, and no ratification judges missed keys.
-            let objections = self.list_objections(restoration);
-            let mut carriers = objections.iter().flat_map(|objection| &objection.carriers);
-            !carriers.any(|&carrier| key_past.contains(carrier))
+            // Its author may have lost the role before, and no ratification judges missed keys.
+            self.list_objections(restoration).is_empty()
                 && self.are_independent(authors, key_past, results)
         });
         results.insert(user, result);

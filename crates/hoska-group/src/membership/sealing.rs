@@ -78,11 +78,22 @@ impl Evaluation<'_> {
             self.list_objections(change).is_empty() && !self.is_void(change)
         });
         holds.retain(|&(hold, _)| releases.iter().all(|it| !change_log.precedes(hold, it.0)));
+        self.select_valid_holds(holds)
+    }
+
+    /// Lists the settings that [`Self::list_holds`] would have if there were no release.
+    pub(crate) fn list_past_holds(&mut self) -> Vec<EventId> {
+        let settings = self.change_log.sealing_settings.iter();
+        let holds = settings.filter(|&&(change, is_held)| is_held && self.past.contains(change));
+        self.select_valid_holds(holds.copied().collect())
+    }
+
+    fn select_valid_holds(&mut self, mut holds: Vec<(ChangeIndex, bool)>) -> Vec<EventId> {
         if holds.iter().any(|&(hold, _)| self.is_void(hold)) {
             let mut lenient = self.ignore_unratified(|_, _| true);
             holds.retain(|&(hold, _)| !lenient.is_void(hold));
         }
-        holds.into_iter().map(|(hold, _)| change_log.changes[hold].id).collect()
+        holds.into_iter().map(|(hold, _)| self.change_log.changes[hold].id).collect()
     }
 
     fn is_answered_by_grant(&mut self, removal: ChangeIndex) -> bool {

@@ -138,7 +138,11 @@ fn list_exits(group: &GroupDetails, blocker: &SealingBlocker) -> impl Iterator<I
             format!("an admin's `hoska group dismiss-keys {id}` sends anyway, after a warning")
         }),
         blocker.is_held.then(|| {
-            format!("an admin's `hoska group set-unsynced-sealing {id} allow` sends without relays")
+            let command = format!("`hoska group set-unsynced-sealing {id} allow`");
+            match group.unsynced_sealing {
+                UnsyncedSealing::Hold => format!("an admin's {command} sends without relays"),
+                UnsyncedSealing::Allow => format!("{command} accepts the switch on this device"),
+            }
         }),
         matches!(blocker.kind, RevertedExclusion | UnopenedKey)
             .then(|| format!("`hoska group create-successor {id}` starts a new group")),

@@ -188,7 +188,6 @@ fn removal_binds_a_joiner_that_receives_its_key_after_the_create_event() {
 }
 
 #[test]
-#[should_panic = "the target reads it"]
 fn expired_removal_binds_a_joiner_after_a_flood_of_signed_exclusions() {
     check_removal_before_its_key_binds_joiner(2 * MAX_HELD_COUNT, 4096);
 }

@@ -168,3 +168,29 @@ fn ratified_readmission_by_a_removed_admin_gives_no_message_from_after_that_remo
     relay.connect(&mut [&mut alice, &mut joiner]);
     assert_eq!(joiner.get_texts(group), ["secret"]);
 }
+
+#[test]
+fn ratified_readmission_by_a_removed_admin_gives_no_message_from_before_that_admin_joined() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut first_admin, mut bob, mut joiner]) = create_team(relay);
+    alice.remove(group, &mut first_admin);
+    relay.connect(&mut [&mut alice]);
+    first_admin.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+    forward_export(relay, &mut first_admin);
+    relay.connect(&mut [&mut alice, &mut bob, &mut joiner]);
+    save_text(relay, group, &mut alice, "secret");
+    let mut admin = Peer::create_user("second admin");
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    assert_eq!(admin.get_texts(group), NO_TEXTS);
+
+    alice.remove(group, &mut admin);
+    admin.readmit_users(group, &[joiner.get_user_id()]).unwrap();
+    relay.connect(&mut [&mut admin]);
+    relay.connect(&mut [&mut alice, &mut bob, &mut joiner]);
+    assert_eq!(get_membership(&mut joiner, group), Membership::Member);
+    assert_eq!(joiner.get_texts(group), NO_TEXTS);
+
+    assert_eq!(alice.restore_absent_users(group).unwrap(), [joiner.get_user_id()]);
+    relay.connect(&mut [&mut alice, &mut joiner]);
+    assert_eq!(joiner.get_texts(group), ["secret"]);
+}

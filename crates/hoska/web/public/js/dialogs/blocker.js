@@ -12,7 +12,7 @@ import { createSuccessorButton } from "./successor.js";
 /** @import {Store} from "../state/store.js" */
 
 /** @typedef {{key: string, name: string}} UserRow */
-/** @typedef {{key: string, groupId: string, blocker: SealingBlocker | null, users: UserRow[], isAdmin: boolean, unopenedKeys: string[]}} Report */
+/** @typedef {{key: string, groupId: string, blocker: SealingBlocker | null, users: UserRow[], isAdmin: boolean, isReleased: boolean, unopenedKeys: string[]}} Report */
 
 /** @type {Partial<Record<SealingBlocker["kind"], string>>} */
 const USER_HEADINGS = {
@@ -57,6 +57,7 @@ function buildReport(store, group) {
     blocker,
     users,
     isAdmin,
+    isReleased: group.unsynced_sealing === "allow",
     unopenedKeys: group.unopened_keys,
   };
 }
@@ -92,7 +93,7 @@ function renderReport(store, report) {
  * @param {SealingBlocker} blocker
  */
 function listExits(store, report, { kind, user_ids, is_held }) {
-  const { groupId, isAdmin, unopenedKeys } = report;
+  const { groupId, isAdmin, isReleased, unopenedKeys } = report;
   /** @type {(label: string, text: string, request: () => Promise<void>) => HTMLElement} */
   const createExit = (label, text, request) => {
     const submit = () => request().then(store.reload);
@@ -124,6 +125,15 @@ function listExits(store, report, { kind, user_ids, is_held }) {
         () => store.api.dismissKeys(groupId, unopenedKeys),
       ),
     is_held &&
+      isReleased &&
+      createExit(
+        "Accept the switch",
+        "This device then sends without relays. Anyone whose removal it has not received can " +
+          "read your messages, also the admin who made the switch.",
+        () => store.api.setUnsyncedSealing(groupId, "allow"),
+      ),
+    is_held &&
+      !isReleased &&
       isAdmin &&
       createButton("Change the setting", () => openUnsyncedSealingDialog(store, groupId)),
     (isReverted || kind === "unopened_key" || kind === "pending") &&
