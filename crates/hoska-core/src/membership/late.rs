@@ -15,7 +15,9 @@ use hoska_base::Error;
 enum Reach {
     /// Only from a tip.
     Uncovered,
-    /// The cutoff lists it, or a covered message links to it.
+    /// A covered message links to it, at or below a gap of the cutoff's author.
+    BelowGap,
+    /// The cutoff lists it, or such a message links to it, so the cutoff's author had it.
     Covered,
     /// Both, which is how a cutoff lists a message that its author lacked.
     RemoverGap,
@@ -156,7 +158,7 @@ impl Transaction<'_> {
             let Some(message) = self.find_link(topic, author, link)? else {
                 if let Some(epoch) = group.get_epoch(link.1).filter(|_| reach != Reach::Uncovered) {
                     bounds.push((link.0, epoch));
-                } else if reach == Reach::Covered {
+                } else if matches!(reach, Reach::Covered | Reach::BelowGap) {
                     // Its key can be in transit too.
                     in_transit
                         .push((link.0, group.find_message_epoch(link.1).unwrap_or(Epoch::MAX)));
@@ -178,8 +180,10 @@ impl Transaction<'_> {
             if let Some(previous) = get_previous_link(&message.body) {
                 let inherited = match reach {
                     Reach::Uncovered => Reach::Uncovered,
-                    _ if listed.contains(&previous) => Reach::RemoverGap,
-                    _ => Reach::Covered,
+                    // Below a gap, the next entry is the last message of an earlier fragment.
+                    Reach::RemoverGap | Reach::BelowGap => Reach::BelowGap,
+                    Reach::Covered if listed.contains(&previous) => Reach::RemoverGap,
+                    Reach::Covered => Reach::Covered,
                 };
                 let entry = frontier.entry(previous).or_insert(inherited);
                 *entry = inherited.max(*entry);

@@ -46,6 +46,22 @@ fn history_is_not_marked_while_the_last_covered_message_is_in_transit() {
 }
 
 #[test]
+fn history_is_not_marked_while_the_last_message_below_a_gap_of_the_remover_is_in_transit() {
+    let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+    let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+    let [_, second, third, _] = ["1", "2", "3", "4"].map(|text| bob.send_text(group, text));
+    alice.deliver(withhold(bob.export(), third).0);
+    alice.remove(group, &mut bob);
+    alice.finish_sync(group);
+    carol.deliver(withhold(alice.export(), second).0);
+    let (envelopes, second_envelope) = withhold(bob.export(), second);
+    carol.deliver(envelopes);
+    assert_eq!(carol.get_texts(group), ["1", "3", "4"]);
+    carol.deliver(vec![second_envelope]);
+    assert_eq!(carol.count_feed_entries(|entry| entry.change == Change::Flagged), 0);
+}
+
+#[test]
 fn gap_that_the_remover_had_hides_nothing_below_it() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
