@@ -186,6 +186,24 @@ pub(crate) struct Transfer {
     pub saved: PartitionSet,
 }
 
+impl Transfer {
+    /// Returns the value for a store that a release without quorums has last used under `settings_id`.
+    pub fn for_upgrade(settings_id: SettingsId, replica_count: u8) -> Self {
+        let current = TransferredSets { settings_id, replica_count, ..Default::default() };
+        Self {
+            current,
+            previous: TransferredSets { replica_count: 0, ..current },
+            ..Self::default()
+        }
+    }
+
+    /// Returns true for the result of [`Self::for_upgrade`], until the settings change. No event has
+    /// become binding under earlier ones.
+    pub fn is_upgrade(&self) -> bool {
+        self.previous.settings_id == self.current.settings_id
+    }
+}
+
 /// The part of a [`Transfer`] for the settings of one directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TransferredSets {

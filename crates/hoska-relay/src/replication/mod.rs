@@ -152,6 +152,18 @@ impl Replica {
         self.stage_publishes(now)
     }
 
+    /// Records that a release without quorums has last used the store, under the current settings.
+    pub fn record_upgrade(&mut self, now: Time) -> Result<()> {
+        // The first settings of a network need no transfer at all.
+        if !self.topology.directory().history.is_empty() {
+            let replica_count = self.topology.get_replica_count() as u8;
+            self.eligibility.transfer =
+                Transfer::for_upgrade(self.topology.settings_id(), replica_count);
+            self.writer.set_transfer(&self.eligibility.transfer);
+        }
+        self.commit(now)
+    }
+
     /// Returns the transfer that the store has recorded.
     pub fn get_transfer(&self) -> Transfer {
         self.eligibility.transfer

@@ -115,6 +115,10 @@ pub async fn serve(
     let data_dir = config.data_dir.clone();
     let disk = tokio::task::spawn_blocking(move || DiskStorage::open(&data_dir));
     let disk = Arc::new(disk.await.map_err(|_| ServeError::Panic)??);
+    let saved = files::read_json(&config.data_dir.join(SAVED_DIRECTORY_FILE)).ok();
+    let saved = saved.and_then(|saved| Topology::new(config.operator_key, saved).ok());
+    let is_upgrade = disk.precedes_quorums()
+        && saved.is_some_and(|it| it.settings_id() == topology.settings_id());
     let store = Store::new(disk, StoreId(rand::random()));
     // Indexing the log can take hours, in which a supervisor must not take the relay for dead.
     let (mut tasks, watchdog) = (JoinSet::new(), Arc::<Watchdog>::default());
@@ -125,7 +129,11 @@ pub async fn serve(
     let arguments = (context.clone(), topology.clone());
     let recovery = tokio::task::spawn_blocking(move || {
         let (context, topology) = arguments;
-        Ok::<_, StorageError>((store.clone(), Replica::open(context, topology, store, Time::ZERO)?))
+        let mut replica = Replica::open(context, topology, store.clone(), Time::ZERO)?;
+        if is_upgrade {
+            replica.record_upgrade(Time::ZERO)?;
+        }
+        Ok::<_, StorageError>((store, replica))
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;

@@ -56,6 +56,8 @@ pub struct DiskStorage {
     buffered_rows: RwLock<BTreeMap<Vec<u8>, Option<Bytes>>>,
     /// Whether the index has lacked space since it was opened.
     has_lacked_space: AtomicBool,
+    /// The format version before this opening.
+    initial_version: u32,
     /// Holds the lock on the store, so it is the last field to be dropped.
     log: SegmentedLog,
 }
@@ -72,7 +74,20 @@ impl DiskStorage {
         }
         let (database, index) = open_or_replace_index(root)?;
         let (buffered_rows, has_lacked_space) = Default::default();
-        Ok(Self { root: root.to_owned(), database, index, buffered_rows, has_lacked_space, log })
+        Ok(Self {
+            root: root.to_owned(),
+            database,
+            index,
+            buffered_rows,
+            has_lacked_space,
+            initial_version: version,
+            log,
+        })
+    }
+
+    /// Returns true if a release without quorums was the last to open this store.
+    pub fn precedes_quorums(&self) -> bool {
+        self.initial_version == 1
     }
 
     /// Returns what the compactions after the next flush can write. A flush starts two, and their

@@ -389,3 +389,25 @@ fn answer_is_not_complete_without_a_message_that_the_last_two_relays_have_saved(
         "the answer is complete without a saved message"
     );
 }
+
+/// An expected failure: the quorums tolerate one old disk. See `journal/accepted-limits.md`.
+#[test]
+#[should_panic(expected = "a read quorum lacks the binding event")]
+fn two_old_disks_in_one_replica_set_hide_no_binding_event() {
+    let (mut cluster, mut group, ranking) = start_group(6);
+    let snapshots =
+        [0, 1].map(|rank| (ranking[rank], (*cluster.nodes[ranking[rank]].storage).clone()));
+    ranking[4..].iter().for_each(|&relay| cluster.kill_relay(relay));
+    cluster.run_seconds(3);
+    let key = group.rotate_key();
+    assert_eq!(list_signers(&mut cluster, ranking[0], &group).len(), QUORUM);
+
+    ranking[..4].iter().for_each(|&relay| cluster.kill_relay(relay));
+    snapshots.into_iter().for_each(|(relay, storage)| cluster.restart_with_storage(relay, storage));
+    ranking[4..].iter().for_each(|&relay| cluster.restart_relay(relay));
+    cluster.run_seconds(15);
+    let query = build_read(Class::Control);
+    let coverage = cluster.run_query(ranking[0], group.topic, Replica::Any, query).coverage;
+    let has_key = cluster.read_stored_ids(ranking[0], group.topic).contains(&key.id());
+    assert!(has_key || coverage.replicas.len() < QUORUM, "a read quorum lacks the binding event");
+}

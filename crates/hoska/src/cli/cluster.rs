@@ -57,7 +57,7 @@ pub struct StatusCommand {
 #[derive(Serialize)]
 pub struct RelayReport {
     #[serde(flatten)]
-    entry: RelayEntry,
+    pub entry: RelayEntry,
     pub status: Option<RelayStatus>,
     error: Option<String>,
 }

@@ -9,12 +9,12 @@ use hoska::{Error, ErrorCode};
 use hoska_device::text::is_name_match;
 use hoska_relay::provision::{CredentialRecord, Operator, RelayFiles, RelaySpec};
 use hoska_relay::{admin, files};
-use hoska_wire::RelayId;
-use hoska_wire::placement::SAVED_RECEIPT_COUNT;
+use hoska_wire::placement::{PARTITION_COUNT, Placement, SAVED_RECEIPT_COUNT};
 use hoska_wire::signature::PublicKey;
+use hoska_wire::{Directory, RelayId};
 use serde_json::json;
 
-use super::cluster::{print_reports, request_from_relays};
+use super::cluster::{RelayReport, print_reports, request_from_relays};
 use super::lookup::find_unique;
 use super::output::Output;
 
@@ -211,8 +211,11 @@ fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
         request_from_relays(&operator.get_publishing_network(), admin::publish_directory)?;
     print_reports(&reports, output)?;
     let version = operator.directory().version;
-    let statuses = reports.iter().filter_map(|report| report.status.as_ref());
-    let confirmed_count = statuses.filter(|status| status.directory_version == version).count();
+    let has_directory = |report: &&RelayReport| {
+        report.status.as_ref().is_some_and(|status| status.directory_version == version)
+    };
+    let ids = HashSet::from_iter(reports.iter().filter(has_directory).map(|it| it.entry.id));
+    let confirmed_count = ids.len();
     if confirmed_count == reports.len() {
         return Ok(());
     }
@@ -223,7 +226,20 @@ fn publish_directory(operator: &Operator, output: Output) -> Result<(), Error> {
     if confirmed_count > 0 {
         message.push_str("; any that is only unreachable adopts it from one of those");
     }
+    let unprotected_count = count_partitions_without(operator.directory(), &ids);
+    if operator.directory().retention_seconds.is_some() && unprotected_count > 0 {
+        message.push_str(&format!(
+            "; {unprotected_count} of {PARTITION_COUNT} partitions have no replica that confirms \
+             it, and may still delete messages after an earlier retention period"
+        ));
+    }
     Err(Error::new(ErrorCode::Unavailable, message))
+}
+
+/// Counts the partitions none of whose replicas is in `relay_ids`.
+fn count_partitions_without(directory: &Directory, relay_ids: &HashSet<RelayId>) -> usize {
+    let placements = (0..PARTITION_COUNT).map(|it| Placement::new(directory, it));
+    placements.filter(|it| it.replicas().iter().all(|id| !relay_ids.contains(id))).count()
 }
 
 fn print_new_relays(

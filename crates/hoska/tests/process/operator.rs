@@ -147,6 +147,16 @@ fn publish_fails_until_every_relay_confirms_the_directory() {
 }
 
 #[test]
+fn publish_counts_the_partitions_that_a_new_retention_period_does_not_protect() {
+    let mut fixture = Fixture::start(7);
+    let root = fixture.get_path("network");
+    fixture.kill_relays(&[0, 1, 2, 3, 4, 5]);
+    run_operator_command(&root, &["network", "set-retention", "--days", "90"]);
+    run_command(&root, &["network", "publish", "--data-dir", format_path(&root)])
+        .expect_failure(6, "of 1024 partitions have no replica that confirms it");
+}
+
+#[test]
 fn status_includes_the_relays_that_an_outdated_network_file_lacks() {
     let fixture = Fixture::start(3);
     let (root, old_file) = (fixture.get_path("network"), fixture.get_path("monitor.json"));

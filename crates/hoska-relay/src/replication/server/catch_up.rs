@@ -234,6 +234,7 @@ impl CatchUp {
             &self.topology,
             has_three_primaries && are_links_late,
             evidence.interrupted,
+            evidence.lagging,
             now,
         );
         let Eligibility { counting, .. } = self.tracker.eligibility();

@@ -110,12 +110,13 @@ impl EligibilityTracker {
     ///
     /// Copies from all relays of the directory need no knowledge of earlier sets, so they serve small
     /// sets, overlapping changes and rebuilt indexes. With `may_skip_relay`, one relay may be missing,
-    /// except in the partitions `interrupted`.
+    /// except in the partitions `interrupted`. In the partitions `lagging`, a reachable relay is not copied.
     pub fn update(
         &mut self,
         topology: &Topology,
         may_skip_relay: bool,
         interrupted: PartitionSet,
+        lagging: PartitionSet,
         now: Time,
     ) {
         let own_partitions = topology.get_roles(&self.id).replica;
@@ -138,13 +139,17 @@ impl EligibilityTracker {
             true => own_partitions - absences.select_at_least(2) - interrupted,
             false => from_all,
         };
-        let transferred = transfer.current.partitions
+        let mut transferred = transfer.current.partitions
             | transferred_copies.select_at_least(MIN_WITNESS_COUNT)
             | previous_sets.list_transferred_partitions()
             | if previous_sets.need_every_relay() { from_all } else { from_all_but_one };
         let source_count =
             topology.get_quorums().read - usize::from(now >= self.full_quorum_required_until);
         let recovered = copies.select_at_least(source_count) | from_all_but_one;
+        // A handover of the earlier release may be unfinished, so every reachable relay is a source.
+        if transfer.is_upgrade() && may_skip_relay {
+            transferred = transferred | (recovered - lagging - interrupted);
+        }
         transfer.current.partitions = transferred & own_partitions;
         *counting = *counting | (transfer.current.partitions & recovered);
     }
