@@ -10,6 +10,7 @@ import time
 from support import (
     IS_CONTROL,
     create_user,
+    enter_network_namespace,
     get_marks,
     get_membership,
     interrupt_addition,
@@ -26,7 +27,7 @@ from client import Cluster
 
 def run_reset(cluster: Cluster) -> tuple[object, object]:
     admin, phone = (create_user(cluster, name).start() for name in ("admin", "phone"))
-    group_id = interrupt_addition(cluster, admin, phone)
+    group_id = interrupt_addition(admin, phone)
     phone.stop()
     if IS_CONTROL:
         wait_for_uploads(admin.start(), timeout_s=30)
@@ -56,4 +57,5 @@ def run_reset(cluster: Cluster) -> tuple[object, object]:
     return {"new_device_has_joined": True, "excluded_phone_reads": False}, actual
 
 
+enter_network_namespace()
 run_scenario(run_reset)
