@@ -49,3 +49,24 @@ A removed admin's branch is deeper than the group's own, so the retention waterm
 
 The promise of "saved" holds while one signing relay survives, and here none does. Members that have the message keep it, and can export it. Uploading it again would mean repairing epochs below the watermark.
 Without a tombstone a device cannot tell a lost message there from an expired one, so every replaced disk would bring back all expired history. A watermark per branch would need relays to know which branch is live, and they cannot.
+
+## Limits that came with replica sets and receipts
+
+These stay too, and each has a test that is expected to fail.
+
+| Limit | Why no fix is worth it | Test |
+|---|---|---|
+| Two old disks in one set hide a binding removal | Two quorums of four among six share exactly two replicas. Tolerating both needs a quorum of five, which no longer survives the loss of a zone. | `two_old_disks_in_one_replica_set_hide_no_binding_event` |
+| Two relays are rolled back during the upload of a file | The same rollback one second after the last receipt loses the chunks too, so neither signer has survived. A store ID per start would repeat every unfinished upload at a rolling restart. | `file_is_not_saved_on_two_relays_that_are_rolled_back_during_its_upload` |
+| A second process has the key of a relay that is down | It has the key, and nobody at the listed address refutes it. Refusing every link whose dialer cannot be dialed back would cut off relays behind a one-way fault. | `second_process_with_the_key_of_a_relay_that_is_down_gets_no_link` |
+| Relays sign a message before they have copied an earlier link | A link belongs to no group, and other users' messages need it too, so no receipt can depend on it. Waiting for a write quorum would keep every message of a partition's small side from being saved. | `repro/operator/relays_that_sign_a_message_lack_an_earlier_link` |
+| A reset does not tell a device that only a lost sibling knows | It has no key that the reset protects, and learns of it from a member or at its next lookup. A lookup at each start would add four queries per device to every reconnection of the fleet. | `reset_reaches_a_device_that_only_a_lost_sibling_knows` |
+| A report from a stale branch shows a removed user as dropped | A report would have to name each removal that it judges, which is a new notice format. The drafts stay queued and nothing is sealed, and the next report after the merge corrects it. | `report_from_a_stale_branch_does_not_outweigh_a_valid_removal` |
+
+Three more were read again and left as they are, because each remainder has a twin history with the same input.
+
+| Remainder | Twin | What the user has |
+|---|---|---|
+| Under `allow`, an addition is sealed after a lookup that no quorum could complete | The user has revoked nothing, and the group must grow in a partition. | `hold` refuses it. The lookup is repeated, and messages are `sealed_unsynced` meanwhile. |
+| A link request without a user is linked twice offline | It is unused. | `init --link --user`. See [the used request](bugs/used-link-request.md). |
+| An admin is lost between an addition and a key that had deferred its invitations, or its forwarded invitation is lost | The invitee is a revoked device, which an earlier invitation would have told of the group. | Any member invites after its turn, and no message is lost. |

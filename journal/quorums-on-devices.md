@@ -35,7 +35,7 @@ The cost: beside *k* dead relays, a side that becomes reachable later is found a
 
 | Wrong guess | Evidence | Correction |
 |---|---|---|
-| Two replicas of three may end a lookup at once. | Two tests with two wiped disks, where only the third relay had the revocation | The lookup waits for the dial of the third, and is repeated until that returns. The repetitions are in memory; before, they survived a restart, but no lookup was ever complete with one relay down. |
+| Two replicas of three may end a lookup at once. | Two tests with two wiped disks, where only the third relay had the revocation | The lookup waits for the dial of the third, and is repeated until that returns. The repetitions were in memory at first, so a restart ended them. The store now has them. |
 | Reported relays are always the last to dial. | 8 of 40 seeds of `batches-with-mutual-dependencies` were late, from 0. Silent connections' reports kept a device from the only relay in reach. | Only responsive connections count: 0 of 40. |
 | Every control round should seek a quorum. | `seed-2001004911`: 5 of 100 late, from 3 | Only while drafts wait: 3 of 100. That difference is within noise. |
 | In a set of three, each path should cover two replicas. | `upload-through-a-slow-edge-1282015`: 7 of 150 late, from 3. A slow relay skips its late peers, so drafts, and with them the live stream, waited. | A complete replica that counts suffices, as before: 3 of 100, from 3 of 150. |

@@ -24,7 +24,7 @@ Most gaps had one cause: the device knew, but only one command or one dialog sho
 | The senior admin is away | The dropped user: messages are not going out. Admins: readmit. | Review, with who reported it | test, of another drop | test, of another drop |
 | A slow clock leaves messages unmarked | Readers: "(former member)" or "(revoked device)" beside the author, also in the urgent bar | Both labels on the web, and the second on the command line | test, without a wrong clock | test, of the second |
 | Additions across a partition | As for the absent admin. After a ratification, admins are prompted to restore what the user has missed, and the user is told. | The prompt and the notice | test | test |
-| A snapshot's rollback | **Nobody.** The device cannot tell it from a restart. `docs/cli.md` says to use `restore`, after which both clients warn. | Nothing | | |
+| A snapshot's rollback | Its user, once a message arrives that the device had sent after the snapshot. Without one, **nobody**: the device cannot tell it from a restart. | The device's warning, for 7 days | read | read; an engine test |
 | No member with the key, or no admin | The blocked user: the cause, the device concerned and the exits. Members: the group has no admin. | The explanation, the dismissal with its warning, and a successor group in one step | test; a pending device read | test; no admin and a pending device read |
 | A stale revocation cuts off a new device | That device: it was revoked; link a new one, or reset | The remedy, and the warning in every command | test, of another revocation | run |
 | A removal against an addition | The adder: a change of members has failed | The alert | test, of another failed addition | read |
@@ -32,8 +32,8 @@ Most gaps had one cause: the device knew, but only one command or one dialog sho
 
 ## Left
 
-- If a sibling's removal ends an addition that was already sealed, the adder gets no alert. The member list and the feed show it, and the removed user is told.
-  A timeline row for each membership change would close this.
+- A sibling's removal that ends a sealed addition now leaves a failed change on the adding device too. If the sibling had only queued its removal and seals it after the addition, the adder
+  sees an ordinary removal by its own user, in the member list and the feed.
 - Whoever revokes a device is not told that a device which that one had linked is cut off too, except by the list of devices.
 - A message that was sent without a check is labelled only for its sender, and the label does not say whether a removal was in fact missed.
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hoska_gate::{MissingCursor, Outcome, State};
-use hoska_group::{RecoveryInbox, RevocationInbox, UserLog};
+use hoska_group::{RecoveryInbox, RevocationInbox, UserId, UserLog};
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
 use hoska_wire::{
     Class, Digest, Envelope, Epoch, EventId, Network, RelayId, ShortId, SignedDirectory, Topic,
@@ -370,6 +370,14 @@ impl SyncStore for Engine {
 
     fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
         self.transact(|transaction| transaction.finish_lookups(outcomes))
+    }
+
+    fn update_repeated_lookups(
+        &mut self,
+        added: &[RevocationInbox],
+        finished: &[UserId],
+    ) -> Result<(), Error> {
+        self.transact(|transaction| transaction.update_repeated_lookups(added, finished))
     }
 
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error> {

@@ -338,6 +338,14 @@ pub trait SyncStore: BindingStore {
     /// Releases the drafts and invitations that wait for these lookups.
     fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error>;
 
+    /// Makes [`Self::list_unchecked_users`] list `added`, and no longer `finished`, although their lookups
+    /// are complete. Nothing waits for these.
+    fn update_repeated_lookups(
+        &mut self,
+        added: &[RevocationInbox],
+        finished: &[UserId],
+    ) -> Result<(), Error>;
+
     /// Answers another subscriber's request, if it is this device's turn, by queuing uploads.
     fn handle_broadcast(&mut self, topic: Topic, payload: &[u8]) -> Result<(), Error>;
 }

@@ -21,7 +21,7 @@ pub struct Identity {
     /// Whether this device knows that it was revoked. It can then only read, export and import.
     pub is_revoked: bool,
     /// Why the user should check its devices: a reset or recovery has lost against another by the clock,
-    /// or it has too many.
+    /// it has too many, or this one was rolled back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
 }

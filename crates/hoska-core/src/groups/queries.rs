@@ -29,6 +29,7 @@ impl Engine {
     /// Returns who this device is.
     pub fn get_identity(&mut self) -> Result<Identity, Error> {
         let warning = self.transact(|transaction| transaction.describe_reset_conflict())?;
+        let rollback = self.transact(|transaction| transaction.describe_rollback())?;
         let user = self.transact(|transaction| find_expected_user(&transaction.gate))?;
         let (secrets, contact) = (&self.memory.secrets, self.memory.contact.as_deref());
         Ok(Identity {
@@ -43,7 +44,7 @@ impl Engine {
                 hoska_group::LinkRequest { user, ..secrets.to_link_request() }.to_string()
             }),
             is_revoked: self.memory.is_revoked(),
-            warning: warning.or_else(|| describe_excess_devices(&contact?.log)),
+            warning: warning.or_else(|| describe_excess_devices(&contact?.log)).or(rollback),
         })
     }
 

@@ -53,7 +53,7 @@ impl Engine {
 impl Transaction<'_> {
     /// Records that another device may have the keys of this store.
     pub fn record_restoration(&mut self) -> Result<(), Error> {
-        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1)", [])?;
+        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1, NULL)", [])?;
         self.forget_reset()
     }
 

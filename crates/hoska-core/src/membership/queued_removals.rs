@@ -6,6 +6,7 @@
 use hoska_group::{DeviceKeys, NoticeItem, UserLog};
 use hoska_wire::{EventId, Topic};
 
+use super::queued_changes::QueuedChange;
 use crate::Engine;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -13,6 +14,8 @@ use hoska_base::model::{GroupId, UserId};
 
 /// Bounds a notice. A sibling may repeat the removal in the other groups.
 const MAX_KNOWN_GROUP_COUNT: usize = 1024;
+const REMOVED_BY_SIBLING: &str = "another of your devices has removed the user, which ends the \
+                                  addition even if that was later; repeat it if it is still intended";
 
 impl Engine {
     /// Removes another user from every group in which this user may, and returns those groups. The
@@ -180,9 +183,18 @@ impl Transaction<'_> {
         let query = "SELECT user, head FROM own_grants WHERE topic = ? AND is_removed";
         for (user, head) in self.gate.query_all(query, [topic.0], |row| row.try_into())? {
             let user = UserId(user);
+            let group = self.get_joined_group(topic)?;
+            let addition = group.get_current_view().find_member(user).map(|member| {
+                let contacts = vec![group.build_contact(&member.name, &member.log)];
+                QueuedChange::Grant { contacts, role: member.role }
+            });
+            drop(group);
             // Once a removal has ended the grant, a further one is a decision of its author.
             let is_removed = !self.was_removed_since(topic, user, &[EventId(head)])?
                 && self.try_remove_member(topic, user)?;
+            if let Some(addition) = addition.filter(|_| is_removed) {
+                self.insert_change(topic, &addition, Some(REMOVED_BY_SIBLING))?;
+            }
             if is_removed || is_current {
                 let delete = "DELETE FROM own_grants WHERE user = ? AND topic = ?";
                 self.gate.execute(delete, (user.0, topic.0))?;

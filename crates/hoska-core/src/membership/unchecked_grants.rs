@@ -45,7 +45,8 @@ impl Engine {
 impl Transaction<'_> {
     /// Lists the users that need a lookup.
     pub fn list_unchecked_users(&self) -> Result<Vec<RevocationInbox>, Error> {
-        let query = "SELECT inbox FROM unchecked_grants GROUP BY user";
+        let query = "SELECT inbox FROM (SELECT user, inbox FROM unchecked_grants
+                     UNION ALL SELECT user, inbox FROM repeated_lookups) GROUP BY user";
         let inboxes: Vec<Vec<u8>> = self.gate.query_all(query, [], |row| row.get(0))?;
         let mut inboxes: Vec<RevocationInbox> =
             inboxes.iter().map(|inbox| decode(inbox)).collect::<Result<_, _>>()?;
@@ -55,6 +56,22 @@ impl Transaction<'_> {
             inboxes.push(own);
         }
         Ok(inboxes)
+    }
+
+    /// See [`hoska_sync::store::SyncStore::update_repeated_lookups`].
+    pub fn update_repeated_lookups(
+        &mut self,
+        added: &[RevocationInbox],
+        finished: &[UserId],
+    ) -> Result<(), Error> {
+        for inbox in added {
+            let insert = "INSERT OR IGNORE INTO repeated_lookups VALUES (?, ?)";
+            self.gate.execute(insert, (inbox.user_id().0, codec::encode(inbox)))?;
+        }
+        for user in finished {
+            self.gate.execute("DELETE FROM repeated_lookups WHERE user = ?", [user.0])?;
+        }
+        Ok(())
     }
 
     /// Schedules the rotations that the lookups have made necessary, and releases invitations.

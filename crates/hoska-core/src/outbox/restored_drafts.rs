@@ -28,6 +28,11 @@ use hoska_store::reserve::Priority;
 
 /// Relays confirm no history while two of them are down.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the device reports a rollback. It is a past event, which no call can undo.
+const ROLLBACK_WARNING_SECONDS: u64 = 7 * 24 * 3600;
+const WAS_ROLLED_BACK: &str = "this device was rolled back to a snapshot or copied from a disk \
+    image, so it may have sent messages or added members that you had cancelled; check its recent \
+    messages and the members of its groups";
 const MAY_BE_SENT: &str =
     "it is from a backup or a copy, and may have been sent or cancelled since";
 const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
@@ -77,7 +82,8 @@ impl Transaction<'_> {
     /// Handles an authentic `message` of this device that another copy of its store has sealed.
     pub fn receive_own_message(&mut self, topic: Topic, message: &Message) -> Result<(), Error> {
         // A disk image looks like its original, which a reset here would keep.
-        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1)", [])?;
+        let now = self.memory.environment.get_unix_seconds();
+        self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1, ?)", [now])?;
         let Some(id) = message.operation_id else { return Ok(()) };
         let query = "SELECT position, draft FROM operations
                      WHERE (id = ?1 OR message_id = ?1) AND topic = ?2 AND draft IS NOT NULL";
@@ -85,6 +91,13 @@ impl Transaction<'_> {
             self.gate.query_optional(query, (id.0, topic.0), |row| row.try_into())?;
         let Some((position, draft)) = row else { return Ok(()) };
         self.adopt_sent_draft(topic, position, id, &decode(&draft)?).map(drop)
+    }
+
+    /// Returns a warning if [`Self::receive_own_message`] has recently revealed a rollback or a disk image.
+    pub(crate) fn describe_rollback(&self) -> Result<Option<String>, Error> {
+        let query = "SELECT 1 FROM restorations WHERE abs(detection_seconds - ?) < ?";
+        let parameters = (self.memory.environment.get_unix_seconds(), ROLLBACK_WARNING_SECONDS);
+        Ok(self.gate.has_row(query, parameters)?.then(|| WAS_ROLLED_BACK.to_owned()))
     }
 
     /// Deletes the unsealed operation `id`, whose content is `draft`, and tells earlier states of

@@ -270,6 +270,23 @@ fn store_that_is_rolled_back_in_place_does_not_seal_a_cancelled_draft() {
 }
 
 #[test]
+fn store_that_is_rolled_back_in_place_warns_once_a_later_message_of_its_own_arrives() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let [mut snapshot, mut restored] =
+        [alice.open_snapshot("snapshot"), alice.restore_backup("restored")];
+    assert_eq!(snapshot.get_identity().unwrap().warning, None);
+    alice.send_text(group, "later");
+    [&mut snapshot, &mut restored].into_iter().for_each(|peer| peer.pull(&mut alice));
+    alice.pull(&mut snapshot);
+    let mut snapshot = snapshot.restart("restarted");
+    assert!(snapshot.get_identity().unwrap().warning.is_some_and(|it| it.contains("rolled back")));
+    for peer in [&mut alice, &mut restored] {
+        assert_eq!(peer.get_identity().unwrap().warning, None);
+    }
+}
+
+#[test]
 fn restored_draft_is_not_sealed_for_a_later_member() {
     let ([mut alice, _, mut restored], group, id) = copy_with_draft();
     alice.add_members(group, &[Peer::create_user("carol").get_contact()], Role::Member).unwrap();

@@ -108,6 +108,20 @@ fn receipts_from_a_replaced_disk_do_not_add_up_with_those_of_its_successor() {
     assert_eq!(get_progress(&mut alice, id), (OperationState::Saved, vec![1, 2]));
 }
 
+/// An expected failure: a snapshot has the ID of its store. See `journal/accepted-limits.md`.
+#[test]
+#[should_panic(expected = "the file is saved without its first chunks")]
+fn file_is_not_saved_on_two_relays_that_are_rolled_back_during_its_upload() {
+    let (mut alice, group) = create_sender();
+    let id = send_file(&mut alice, group);
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    report_receipts(&mut alice, Class::Bulk, 3, &[1, 2]);
+    // Both relays now return to snapshots without chunks.
+    let stored_count = report_receipts(&mut alice, Class::Bulk, 100, &[1, 2]);
+    let is_saved = get_progress(&mut alice, id).0 == OperationState::Saved;
+    assert!(!is_saved || stored_count == 4, "the file is saved without its first chunks");
+}
+
 #[test]
 fn relay_whose_disk_is_replaced_costs_no_upload_while_two_others_have_the_file() {
     let (mut alice, group) = create_sender();

@@ -242,7 +242,7 @@ fn listed_joiner_joins_although_its_admin_is_destroyed_at_once() {
     }
 }
 
-/// An expected failure (K37, K68): a lookup reads the whole inbox, and drafts wait for it.
+/// An expected failure: a lookup reads the whole inbox, and drafts wait for it.
 #[test]
 #[should_panic(expected = "late for the draft of message 0")]
 fn filled_revocation_inbox_delays_no_addition() {

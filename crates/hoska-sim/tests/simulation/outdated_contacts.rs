@@ -203,6 +203,15 @@ fn admin_that_granted_offline_rotates_before_sealing_and_does_not_invite_the_rev
 
 #[test]
 fn lookup_at_primaries_with_empty_disks_is_repeated_until_the_third_primary_returns() {
+    check_lookup_is_repeated(false);
+}
+
+#[test]
+fn repetition_of_a_lookup_survives_a_restart() {
+    check_lookup_is_repeated(true);
+}
+
+fn check_lookup_is_repeated(is_restarted: bool) {
     let mut run = start_run_with(&Setup { relay_count: 3, ..Setup::default() });
     run.remove(CREATOR, LAPTOP);
     run.wait(1000);
@@ -215,6 +224,11 @@ fn lookup_at_primaries_with_empty_disks_is_repeated_until_the_third_primary_retu
     run.grant(ADMIN, PHONE);
     let exposed = run.send(ADMIN);
     run.wait(8000);
+    if is_restarted {
+        // The last lookup for the grant follows its upload.
+        run.wait(20_000);
+        run.cycle_power(Node::Device(ADMIN));
+    }
     run.apply(Step::Start(Node::Relay(0)));
     run.wait(30_000);
     let protected = run.send(ADMIN);

@@ -250,7 +250,7 @@ fn control_replicas_save_a_joiners_reply_although_no_other_member_is_connected()
     check_joiners_reply_without_primaries(&[0, 1], 3);
 }
 
-/// Expected failure: the known issue K78.
+/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
 #[should_panic(expected = "the reply is not saved")]
 fn fallback_replicas_save_a_joiners_reply_although_no_other_member_is_connected() {

@@ -104,7 +104,7 @@ fn draft_is_sealed_while_live_events_exceed_the_downlink() {
     }
 }
 
-/// An expected failure: K65 of the README's known issues.
+/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
 #[should_panic(expected = "the urgent message is late")]
 fn urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link() {

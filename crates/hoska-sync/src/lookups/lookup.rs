@@ -65,8 +65,8 @@ impl Lookup {
         Self { inbox, reads: BTreeMap::new(), hedge_time: None, deadline: None }
     }
 
-    pub fn into_inbox(self) -> RevocationInbox {
-        self.inbox
+    pub fn inbox(&self) -> &RevocationInbox {
+        &self.inbox
     }
 
     pub fn topic(&self) -> Topic {

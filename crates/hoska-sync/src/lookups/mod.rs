@@ -25,8 +25,6 @@ use hoska_base::Error;
 /// The queries in flight on one connection: a full group, or about a second of a 2G uplink.
 const MAX_FAST_QUERIES: usize = 256;
 const MAX_SLOW_QUERIES: usize = 64;
-/// More than the members of a full group.
-const MAX_REPEATED_COUNT: usize = 1024;
 const RETRY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(2), max: Duration::from_mins(10) };
 
@@ -38,10 +36,7 @@ pub(super) struct Lookups {
     logs: Vec<UserLog>,
     /// The users whose outcomes the store waits for.
     unchecked_users: BTreeSet<UserId>,
-    /// The lookups that two replicas of three have completed. Both may have lost their disks, so
-    /// these are repeated until the third returns.
-    repeated_inboxes: BTreeMap<UserId, RevocationInbox>,
-    /// When to ask the store for its users again, and to repeat those lookups.
+    /// When to ask the store for its users again.
     listing_time: Option<Time>,
     retry_count: u32,
     rng: StdRng,
@@ -61,7 +56,6 @@ impl Lookups {
             direct_connections: DirectConnections::default(),
             logs: Vec::new(),
             unchecked_users: BTreeSet::new(),
-            repeated_inboxes: BTreeMap::new(),
             listing_time: Some(Time::ZERO),
             retry_count: 0,
             rng,
@@ -75,11 +69,7 @@ impl Lookups {
 
     /// Stops the lookups that neither the store nor `is_awaited` needs.
     pub fn retain_lookups(&mut self, is_awaited: impl Fn(&UserId) -> bool) {
-        self.running.retain(|user, _| {
-            self.unchecked_users.contains(user)
-                || self.repeated_inboxes.contains_key(user)
-                || is_awaited(user)
-        });
+        self.running.retain(|user, _| self.unchecked_users.contains(user) || is_awaited(user));
     }
 
     pub fn notice_unchecked_grants(&mut self) {
@@ -144,9 +134,6 @@ impl Lookups {
                 self.unchecked_users.insert(inbox.user_id());
                 self.running.entry(inbox.user_id()).or_insert_with(|| Lookup::new(inbox));
             }
-            for (user, inbox) in &self.repeated_inboxes {
-                self.running.entry(*user).or_insert_with(|| Lookup::new(inbox.clone()));
-            }
             self.listing_time = None;
         }
         self.routes.retain(|connection, route| {
@@ -208,23 +195,31 @@ impl Lookups {
             .collect();
         let mut reported = outcomes.clone();
         reported.retain(|user, _| self.unchecked_users.contains(user));
+        // Two replicas of three complete a lookup. Both may have lost their disks, so it is repeated
+        // until the third returns.
+        let (mut repeated_inboxes, mut finished_users) = (Vec::new(), Vec::new());
+        for (user, lookup) in &self.running {
+            if outcomes.get(user) != Some(&LookupOutcome::Complete) {
+                continue;
+            }
+            if lookup.lacks_replica(links) {
+                repeated_inboxes.push(lookup.inbox().clone());
+            } else if reported.contains_key(user) {
+                finished_users.push(*user);
+            }
+        }
+        if !repeated_inboxes.is_empty() || !finished_users.is_empty() {
+            store.update_repeated_lookups(&repeated_inboxes, &finished_users)?;
+        }
         if !reported.is_empty() {
             store.finish_lookups(&reported)?;
         }
-        let mut needs_retry = reported.values().any(|outcome| *outcome == LookupOutcome::Partial);
-        for (user, outcome) in &outcomes {
+        for user in outcomes.keys() {
             self.unchecked_users.remove(user);
-            let Some(lookup) = self.running.remove(user) else { continue };
-            let was_repeated = self.repeated_inboxes.remove(user).is_some();
-            let is_repeated = match outcome {
-                LookupOutcome::Complete => lookup.lacks_replica(links),
-                LookupOutcome::Partial | LookupOutcome::Waived => was_repeated,
-            };
-            if is_repeated && self.repeated_inboxes.len() < MAX_REPEATED_COUNT {
-                self.repeated_inboxes.insert(*user, lookup.into_inbox());
-                needs_retry = true;
-            }
+            self.running.remove(user);
         }
+        let needs_retry = !repeated_inboxes.is_empty()
+            || reported.values().any(|outcome| *outcome == LookupOutcome::Partial);
         if needs_retry && self.listing_time.is_none() {
             self.listing_time =
                 Some(now + RETRY_BACKOFF.draw_delay(self.retry_count, &mut self.rng));

@@ -245,7 +245,7 @@ mod tests {
         store
     }
 
-    /// An expected failure: N77 of the README's known issues.
+    /// Expected failure: a known delay in `docs/performance.md`.
     #[test]
     #[should_panic(expected = "IDs were listed in one step")]
     fn orphans_of_one_epoch_are_listed_in_bounded_steps() {

@@ -151,7 +151,7 @@ fn side_without_a_primary_shares_what_one_member_has_after_links_have_flapped() 
     }
 }
 
-/// An expected failure of the README's known issues: history requests share a quota of broadcasts.
+/// An expected failure: history requests share a quota of broadcasts.
 #[test]
 #[should_panic(expected = "the last group's history is late")]
 fn side_without_a_primary_shares_the_histories_of_300_groups_within_the_promise() {

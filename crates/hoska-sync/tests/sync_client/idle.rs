@@ -156,7 +156,7 @@ fn device_without_an_edge_is_not_caught_up() {
     assert!(!world.get_connectivity(member).is_caught_up);
 }
 
-/// An expected failure: K66 of the README's known issues.
+/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
 #[should_panic(expected = "condition did not hold within 10s")]
 fn event_that_both_connections_hide_arrives_within_the_promise() {
@@ -172,7 +172,7 @@ fn event_that_both_connections_hide_arrives_within_the_promise() {
     world.wait_for_history(member, &history, PROMISE);
 }
 
-/// An expected failure: K72 of the README's known issues.
+/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
 #[should_panic(expected = "the omitted message is late")]
 fn event_that_the_only_reachable_relay_has_omitted_arrives_within_the_promise() {

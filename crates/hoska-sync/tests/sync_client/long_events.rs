@@ -55,7 +55,7 @@ fn upload_resumes_at_another_relay_after_each_reconnection() {
     assert!(sent_length < 2 * LENGTH as u64, "{sent_length}");
 }
 
-/// Expected failure: the known issue K77.
+/// An expected failure: relays keep the fragments of an upload only in memory.
 #[test]
 #[should_panic(expected = "the upload was repeated")]
 fn upload_resumes_after_a_restart_of_the_relays() {

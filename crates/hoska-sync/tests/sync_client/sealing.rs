@@ -134,7 +134,7 @@ fn failover_with_2500_groups_on_2g_delivers_in_both_directions() {
     }
 }
 
-/// An expected failure of the README's known issues: the subscriptions take 15 s of the uplink.
+/// An expected failure: the subscriptions take 15 s of the uplink.
 #[test]
 #[should_panic(expected = "the message is late")]
 fn reconnection_with_2500_groups_on_2g_delivers_within_the_promise() {
@@ -353,7 +353,7 @@ fn peers_do_not_replace_relays_behind_a_full_buffer() {
     }
 }
 
-/// An expected failure of the README's known issues. Until the first response, the device has the
+/// An expected failure. Until the first response, the device has the
 /// same input as in an outage, during which a LAN must deliver within ten seconds.
 #[test]
 #[should_panic(expected = "peers stand in for relays that are only slow")]
@@ -385,7 +385,7 @@ fn peers_replace_relays_one_presumed_round_trip_after_a_brief_return_of_the_upli
     measure_wait_after_a_brief_return();
 }
 
-/// An expected failure of the README's known issues.
+/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
 #[should_panic(expected = "a LAN delivery takes over ten seconds")]
 fn peers_replace_relays_within_ten_seconds_after_a_brief_return_of_the_uplink() {
@@ -488,7 +488,7 @@ fn attempt_that_follows_a_draft_is_kept_until_peers_replace_relays() {
     }
 }
 
-/// An expected failure of the README's known issues. Any of the handshakes may be with a relay that has
+/// An expected failure. Any of the handshakes may be with a relay that has
 /// just restarted, as in the next test.
 #[test]
 #[should_panic(expected = "the wait leaves a LAN less than a second")]

@@ -433,6 +433,14 @@ impl SyncStore for MemoryStore {
         self.check_space()
     }
 
+    fn update_repeated_lookups(
+        &mut self,
+        _: &[RevocationInbox],
+        _: &[hoska_group::UserId],
+    ) -> Result<(), Error> {
+        self.check_space()
+    }
+
     fn handle_broadcast(&mut self, _topic: Topic, payload: &[u8]) -> Result<(), Error> {
         self.broadcasts.push(payload.to_vec());
         Ok(())

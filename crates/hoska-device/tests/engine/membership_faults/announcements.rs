@@ -127,13 +127,13 @@ fn removal_by_a_device_that_is_revoked_afterwards_binds_the_joiner() {
 }
 
 #[test]
-#[should_panic(expected = "K7")]
+#[should_panic(expected = "the draft is not sealed")]
 fn draft_is_sealed_although_no_holder_of_an_announced_key_returns() {
     let relay = &mut Relay::default();
     let (group, mut carol, ..) = block_last_member(relay);
     relay.connect(&mut [&mut carol]);
     assert!(carol.find_send_warning(group).unwrap().is_some());
-    assert_eq!(carol.get_texts(group), ["secret"], "K7");
+    assert_eq!(carol.get_texts(group), ["secret"], "the draft is not sealed");
 }
 
 #[test]

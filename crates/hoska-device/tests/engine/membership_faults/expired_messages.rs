@@ -121,7 +121,7 @@ fn removal_marks_no_message_without_a_tombstone_after_a_late_one_has_expired() {
     assert_eq!(carol.get_late_texts(group), NO_TEXTS);
 }
 
-/// Expected failure: the known issue N15.
+/// Expected failure: a limit of upgraded data in `CHANGELOG.md`.
 #[test]
 #[should_panic(expected = "missed_count is too low")]
 fn message_that_has_expired_without_a_tombstone_is_counted_beside_a_late_one() {

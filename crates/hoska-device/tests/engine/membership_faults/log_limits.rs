@@ -124,7 +124,7 @@ fn recovery_after_a_lookup_displaces_no_device_and_joins_after_a_revocation_or_r
     }
 }
 
-/// N56; see `journal/bugs/twenty-fifth-device.md`.
+/// See `journal/bugs/twenty-fifth-device.md`.
 #[test]
 #[should_panic = "the recovery displaces a device"]
 fn recovery_without_a_lookup_displaces_no_device() {
@@ -140,7 +140,7 @@ fn recovery_without_a_lookup_displaces_no_device() {
     assert!(is_member, "the recovery displaces a device");
 }
 
-/// N56; see `journal/bugs/twenty-fifth-device.md`.
+/// See `journal/bugs/twenty-fifth-device.md`.
 #[test]
 #[should_panic = "the links displace a device"]
 fn concurrent_links_at_the_limit_displace_no_earlier_device() {

@@ -440,3 +440,36 @@ fn acknowledgment_is_sent_to_a_revoked_author_that_a_reset_reactivates() {
     relay.connect(&mut [&mut phone, &mut bob]);
     assert_eq!(phone.get_message(group, id).unwrap().acknowledged_by, [bob.get_user_id()]);
 }
+
+/// An expected failure: a report does not name the removal that it judges.
+/// See `journal/bugs/former-member-is-shown-as-dropped.md`.
+#[test]
+#[should_panic(expected = "the removed user is shown as dropped")]
+fn report_from_a_stale_branch_does_not_outweigh_a_valid_removal() {
+    let relay = &mut Relay::default();
+    let [mut alice, mut bob, mut admin, mut carol] =
+        ["alice", "bob", "admin", "carol"].map(Peer::create_user);
+    let group = create_group(relay, &mut alice, &mut [&mut carol]);
+    add_member(relay, group, &mut alice, &mut bob, Role::Admin);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    relay.connect(&mut [&mut bob, &mut carol]);
+    let stale_relay = &mut Relay::default();
+    relay.envelopes.iter().for_each(|envelope| stale_relay.store(envelope.clone()));
+    alice.remove(group, &mut carol);
+    relay.connect(&mut [&mut alice, &mut carol]);
+    assert_eq!(get_membership(&mut carol, group), Membership::Removed);
+
+    // On the other side of a partition, only a removed admin has removed carol.
+    bob.remove(group, &mut admin);
+    stale_relay.connect(&mut [&mut bob]);
+    for name in ["Fuel", "Food", "Tents"] {
+        bob.rename_group(group, name).unwrap();
+    }
+    admin.remove(group, &mut carol);
+    forward_export(stale_relay, &mut admin);
+    stale_relay.connect(&mut [&mut bob]);
+    let inbox = carol.get_inbox();
+    carol.deliver(stale_relay.envelopes.iter().filter(|it| it.topic() == inbox).cloned().collect());
+    let membership = get_membership(&mut carol, group);
+    assert_eq!(membership, Membership::Removed, "the removed user is shown as dropped");
+}

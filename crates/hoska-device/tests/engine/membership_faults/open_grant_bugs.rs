@@ -1,4 +1,4 @@
-//! Expected failures. Each test asserts a promise that the README lists as broken.
+//! Expected failures. Each test asserts a promise that the threat model lists as broken.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -14,7 +14,7 @@ fn assert_is_unreadable(relay: &Relay, group: GroupId, excluded: &mut Peer) {
     assert!(!has_text(excluded, group, "secret"), "the excluded device reads the message");
 }
 
-/// K10; see `journal/bugs/revocation-misses-a-group-of-an-old-contact.md`.
+/// See `journal/bugs/revocation-misses-a-group-of-an-old-contact.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn revocation_reaches_a_group_that_has_added_a_contact_without_a_sibling_key() {
@@ -36,7 +36,7 @@ fn revocation_reaches_a_group_that_has_added_a_contact_without_a_sibling_key() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// K28; see `journal/bugs/stale-revocation-cuts-off-a-new-device.md`.
+/// See `journal/bugs/stale-revocation-cuts-off-a-new-device.md`.
 #[test]
 #[should_panic = "the new phone is cut off"]
 fn stale_revocation_spares_the_device_that_the_owner_has_linked() {
@@ -53,7 +53,7 @@ fn stale_revocation_spares_the_device_that_the_owner_has_linked() {
     );
 }
 
-/// N118; see `journal/bugs/used-link-request.md`.
+/// See `journal/bugs/used-link-request.md`.
 #[test]
 #[should_panic = "the second link succeeds"]
 fn link_request_that_a_stranger_has_used_is_refused() {
@@ -78,7 +78,7 @@ fn export_outdated_addition(relay: &mut Relay) -> (GroupId, [Peer; 3]) {
     (group, [alice, bob, phone])
 }
 
-/// K6; see `journal/bugs/grant-sealed-before-its-checks.md`.
+/// See `journal/bugs/grant-sealed-before-its-checks.md`.
 #[test]
 #[should_panic = "the excluded device reads the members"]
 fn exported_addition_shows_a_revoked_device_no_membership_event() {
@@ -88,7 +88,7 @@ fn exported_addition_shows_a_revoked_device_no_membership_event() {
     assert!(phone.get_group(group).is_err(), "the excluded device reads the members");
 }
 
-/// K5; see `journal/bugs/grant-sealed-before-its-checks.md`.
+/// See `journal/bugs/grant-sealed-before-its-checks.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn exported_addition_shows_a_revoked_device_no_exported_message() {
@@ -99,7 +99,7 @@ fn exported_addition_shows_a_revoked_device_no_exported_message() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// K13; see `journal/bugs/rename-reaches-a-removed-member.md`.
+/// See `journal/bugs/rename-reaches-a-removed-member.md`.
 #[test]
 #[should_panic = "the removed member reads the name"]
 fn exported_rename_is_hidden_from_a_member_whose_removal_is_saved() {
@@ -158,7 +158,7 @@ fn set_clock(mut peer: Peer, unix_seconds: u64) -> Peer {
     Peer::open_with_environment(peer.close(), environment)
 }
 
-/// K9; see `journal/bugs/recovery-with-a-slow-clock.md`.
+/// See `journal/bugs/recovery-with-a-slow-clock.md`.
 #[test]
 #[should_panic = "the excluded device reads the message"]
 fn offline_reset_with_a_slow_clock_excludes_the_device_of_an_earlier_reset() {
@@ -176,7 +176,7 @@ fn offline_reset_with_a_slow_clock_excludes_the_device_of_an_earlier_reset() {
     assert_is_unreadable(relay, group, &mut phone);
 }
 
-/// N62; see `journal/bugs/recovery-with-a-slow-clock.md`.
+/// See `journal/bugs/recovery-with-a-slow-clock.md`.
 #[test]
 #[should_panic = "the recovered device is revoked"]
 fn offline_recovery_with_a_slow_clock_follows_an_earlier_reset() {

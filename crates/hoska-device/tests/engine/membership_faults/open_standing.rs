@@ -1,5 +1,5 @@
 //! Open bugs of exclusions and notices, as expected failures. Each test first checks what does hold,
-//! and fails at the assertion that names its row of the README's known issues.
+//! and fails at the assertion that names its known limit.
 
 use hoska_group::{Contact, Notice};
 
@@ -10,7 +10,7 @@ fn upload_export(relay: &mut Relay, peer: &mut Peer) {
 }
 
 #[test]
-#[should_panic(expected = "K11")]
+#[should_panic(expected = "the accomplice is admitted")]
 fn grant_that_a_removed_admin_saves_before_the_remover_syncs_admits_nobody() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut mallory] = ["alice", "admin", "mallory"].map(Peer::create_user);
@@ -19,11 +19,11 @@ fn grant_that_a_removed_admin_saves_before_the_remover_syncs_admits_nobody() {
     alice.remove(group, &mut admin);
     add_member(relay, group, &mut admin, &mut mallory, Role::Member);
     relay.connect(&mut [&mut alice]);
-    assert_eq!(alice.get_member_names(group), ["alice"], "K11");
+    assert_eq!(alice.get_member_names(group), ["alice"], "the accomplice is admitted");
 }
 
 #[test]
-#[should_panic(expected = "K16")]
+#[should_panic(expected = "the creator has left")]
 fn reset_undoes_the_handover_of_a_stolen_device() {
     let relay = &mut Relay::default();
     let ((mut laptop, recovery_key), mut mallory) =
@@ -35,11 +35,11 @@ fn reset_undoes_the_handover_of_a_stolen_device() {
     relay.connect(&mut [&mut stolen, &mut mallory, &mut laptop]);
     laptop.reset_devices(&recovery_key, &[]).unwrap();
     relay.connect(&mut [&mut laptop, &mut mallory]);
-    assert_eq!(get_membership(&mut laptop, group), Membership::Member, "K16");
+    assert_eq!(get_membership(&mut laptop, group), Membership::Member, "the creator has left");
 }
 
 #[test]
-#[should_panic(expected = "K27")]
+#[should_panic(expected = "the history is missing")]
 fn recovered_device_reads_its_history_without_another_member() {
     let relay = &mut Relay::default();
     let ((mut phone, recovery_key), mut bob) =
@@ -49,11 +49,11 @@ fn recovered_device_reads_its_history_without_another_member() {
     let mut recovered = Peer::recover("alice", &recovery_key);
     relay.connect(&mut [&mut recovered]);
     assert_eq!(get_membership(&mut recovered, group), Membership::DevicePending);
-    assert_eq!(recovered.get_texts(group), ["saved"], "K27");
+    assert_eq!(recovered.get_texts(group), ["saved"], "the history is missing");
 }
 
 #[test]
-#[should_panic(expected = "K29")]
+#[should_panic(expected = "the joiner is dropped")]
 fn removal_in_a_partition_drops_no_user_that_the_other_side_has_added() {
     let (relay, other_side) = (&mut Relay::default(), &mut Relay::default());
     let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
@@ -70,11 +70,11 @@ fn removal_in_a_partition_drops_no_user_that_the_other_side_has_added() {
     alice.readmit_users(group, &[carol.get_user_id()]).unwrap();
     relay.connect(&mut [&mut alice, &mut carol]);
     assert!(has_text(&mut carol, group, "missed") && carol.get_late_texts(group).is_empty());
-    assert_eq!(membership, Membership::Member, "K29");
+    assert_eq!(membership, Membership::Member, "the joiner is dropped");
 }
 
 #[test]
-#[should_panic(expected = "K30")]
+#[should_panic(expected = "the group has no admin")]
 fn group_gets_an_admin_while_its_most_senior_member_is_away() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob, mut senior, mut dave] =
@@ -88,11 +88,11 @@ fn group_gets_an_admin_while_its_most_senior_member_is_away() {
     }
     save_text(relay, group, &mut dave, "saved");
     assert_eq!(dave.get_texts(group), ["saved"]);
-    assert!(has_admin(&mut dave, group), "K30");
+    assert!(has_admin(&mut dave, group), "the group has no admin");
 }
 
 #[test]
-#[should_panic(expected = "K32")]
+#[should_panic(expected = "the reply is rejected")]
 fn reply_of_a_joiner_applies_although_an_ancestor_that_it_cannot_read_is_invalid() {
     let [mut alice, mut mallory, mut joiner] =
         ["alice", "mallory", "joiner"].map(Peer::create_user);
@@ -108,11 +108,11 @@ fn reply_of_a_joiner_applies_although_an_ancestor_that_it_cannot_read_is_invalid
     joiner.deliver([mallory.export(), vec![invalid.clone()]].concat());
     let reply = joiner.send(group, build_reply(parent));
     alice.deliver([joiner.export(), vec![invalid]].concat());
-    assert!(alice.get_message(group, reply).is_ok(), "K32");
+    assert!(alice.get_message(group, reply).is_ok(), "the reply is rejected");
 }
 
 #[test]
-#[should_panic(expected = "K33")]
+#[should_panic(expected = "the member is dropped")]
 fn removal_that_a_former_admin_backdates_drops_nobody() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut carol] = ["alice", "admin", "carol"].map(Peer::create_user);
@@ -124,11 +124,11 @@ fn removal_that_a_former_admin_backdates_drops_nobody() {
     upload_export(relay, &mut admin);
     relay.connect(&mut [&mut alice, &mut carol]);
     assert_ne!(get_membership(&mut carol, group), Membership::Removed);
-    assert_eq!(get_membership(&mut carol, group), Membership::Member, "K33");
+    assert_eq!(get_membership(&mut carol, group), Membership::Member, "the member is dropped");
 }
 
 #[test]
-#[should_panic(expected = "K34")]
+#[should_panic(expected = "the message is not marked")]
 fn late_message_under_a_key_from_before_the_decider_joined_is_marked() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin, mut mallory] = ["alice", "admin", "mallory"].map(Peer::create_user);
@@ -140,11 +140,11 @@ fn late_message_under_a_key_from_before_the_decider_joined_is_marked() {
     upload_export(relay, &mut mallory);
     relay.connect(&mut [&mut alice]);
     assert_eq!(alice.get_texts(group), ["late"]);
-    assert_eq!(alice.get_late_texts(group), ["late"], "K34");
+    assert_eq!(alice.get_late_texts(group), ["late"], "the message is not marked");
 }
 
 #[test]
-#[should_panic(expected = "K36")]
+#[should_panic(expected = "the draft is blocked")]
 fn false_drop_notice_of_a_member_stops_no_send() {
     let relay = &mut Relay::default();
     let [mut alice, mut mallory] = ["alice", "mallory"].map(Peer::create_user);
@@ -157,11 +157,11 @@ fn false_drop_notice_of_a_member_stops_no_send() {
     alice.remove(group, &mut mallory);
     relay.connect(&mut [&mut alice]);
     assert_eq!(alice.get_texts(group), ["draft"]);
-    assert_eq!(texts, ["draft"], "K36");
+    assert_eq!(texts, ["draft"], "the draft is blocked");
 }
 
 #[test]
-#[should_panic(expected = "K38")]
+#[should_panic(expected = "the log is stored")]
 fn log_of_a_stranger_is_not_kept() {
     let [mut alice, mut stranger] = ["alice", "stranger"].map(Peer::create_user);
     stranger.link_sibling("laptop");
@@ -171,11 +171,11 @@ fn log_of_a_stranger_is_not_kept() {
     let directory = alice.close();
     let store = rusqlite::Connection::open(directory.path().join("device.db")).unwrap();
     let row_count = store.query_row("SELECT count(*) FROM revoking_users", [], |row| row.get(0));
-    assert_eq!(row_count.map(|count: u32| count).unwrap(), 0, "K38");
+    assert_eq!(row_count.map(|count: u32| count).unwrap(), 0, "the log is stored");
 }
 
 #[test]
-#[should_panic(expected = "K39")]
+#[should_panic(expected = "the history has grown")]
 fn removed_member_cannot_grow_the_control_history() {
     let relay = &mut Relay::default();
     let [mut alice, mut admin] = ["alice", "admin"].map(Peer::create_user);
@@ -197,11 +197,11 @@ fn removed_member_cannot_grow_the_control_history() {
     upload_export(relay, &mut admin);
     relay.connect(&mut [&mut alice]);
     assert_eq!(alice.get_member_names(group), ["alice"]);
-    assert!(count_events(&mut alice) < event_count + 50, "K39");
+    assert!(count_events(&mut alice) < event_count + 50, "the history has grown");
 }
 
 #[test]
-#[should_panic(expected = "K42")]
+#[should_panic(expected = "there are two groups")]
 fn direct_conversation_that_both_users_start_is_one_group() {
     let relay = &mut Relay::default();
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
@@ -211,11 +211,11 @@ fn direct_conversation_that_both_users_start_is_one_group() {
         peer.create_group(&group).unwrap();
     }
     relay.connect(&mut [&mut alice, &mut bob]);
-    assert_eq!(alice.list_groups().unwrap().len(), 1, "K42");
+    assert_eq!(alice.list_groups().unwrap().len(), 1, "there are two groups");
 }
 
 #[test]
-#[should_panic(expected = "N15")]
+#[should_panic(expected = "the saved message is marked")]
 fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
     let (relay, rebuilt) = (&mut Relay::default(), &mut Relay::default());
     let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
@@ -226,5 +226,5 @@ fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
     alice.remove(group, &mut bob);
     rebuilt.connect(&mut [&mut alice, &mut carol]);
     assert_eq!(carol.get_texts(group), ["expired"]);
-    assert_eq!(carol.get_late_texts(group), NO_TEXTS, "N15");
+    assert_eq!(carol.get_late_texts(group), NO_TEXTS, "the saved message is marked");
 }

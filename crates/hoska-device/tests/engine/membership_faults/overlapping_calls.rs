@@ -270,6 +270,9 @@ fn removal_from_all_groups_ends_the_unpublished_grant_of_a_sibling() {
         save_text(relay, group, &mut phone, "secret");
         dana.deliver(relay.envelopes.clone());
         assert_eq!(dana.get_texts(group), NO_TEXTS);
+        let changes = laptop.get_group(group).unwrap().queued_changes;
+        let failures = Vec::from_iter(changes.iter().map(|it| (it.user_id, it.error.is_some())));
+        assert_eq!(failures, [(dana.get_user_id(), true)], "is_creation = {is_creation}");
 
         add_member(relay, group, &mut laptop, &mut dana, Role::Member);
         relay.connect(&mut [&mut laptop, &mut phone, &mut dana]);

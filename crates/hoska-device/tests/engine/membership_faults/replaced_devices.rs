@@ -183,6 +183,21 @@ fn reset_reaches_a_group_that_a_stale_admin_has_readmitted_the_old_contact_to() 
     assert_eq!(recovered.get_texts(group), ["secret"]);
 }
 
+/// An expected failure. See `journal/bugs/reset-misses-an-unknown-device.md`.
+#[test]
+#[should_panic(expected = "the excluded device is not told")]
+fn reset_reaches_a_device_that_only_a_lost_sibling_knows() {
+    let relay = &mut Relay::default();
+    let (mut phone, recovery_key) = Peer::create_recoverable_user("alice");
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    let mut tablet = phone.link_sibling("tablet");
+    tablet.pull(&mut phone);
+    laptop.reset_devices(&recovery_key, &[]).unwrap();
+    relay.connect(&mut [&mut laptop]);
+    relay.connect(&mut [&mut laptop, &mut tablet]);
+    assert!(tablet.get_identity().unwrap().is_revoked, "the excluded device is not told");
+}
+
 #[test]
 fn reset_reaches_a_device_that_only_an_excluded_sibling_knows() {
     let relay = &mut Relay::default();

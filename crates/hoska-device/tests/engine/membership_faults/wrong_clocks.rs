@@ -239,9 +239,9 @@ fn exported_removal_marks_no_saved_message_from_a_slow_clock() {
 }
 
 #[test]
-#[should_panic(expected = "K26")]
+#[should_panic(expected = "the saved message is marked")]
 fn exported_removal_marks_no_saved_message_from_a_fast_clock() {
-    assert_eq!(list_marks_of_saved_message(2 * HOUR), NO_TEXTS, "K26");
+    assert_eq!(list_marks_of_saved_message(2 * HOUR), NO_TEXTS, "the saved message is marked");
 }
 
 #[test]

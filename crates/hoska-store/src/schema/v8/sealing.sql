@@ -12,3 +12,12 @@ CREATE TABLE holds (
     state INTEGER NOT NULL,
     PRIMARY KEY (topic, id)
 ) STRICT, WITHOUT ROWID;
+
+-- The lookups that two replicas of three have completed, until the third has answered too.
+CREATE TABLE repeated_lookups (
+    user  BLOB PRIMARY KEY,
+    inbox BLOB NOT NULL  -- RevocationInbox
+) STRICT, WITHOUT ROWID;
+
+-- When this store first received a message that another copy of it had sealed, unless it was restored.
+ALTER TABLE restorations ADD COLUMN detection_seconds INTEGER;
