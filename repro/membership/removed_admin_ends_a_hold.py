@@ -29,7 +29,9 @@ def reproduce(cluster: Cluster) -> tuple[object, object]:
     wait_for_membership([admin, member], group_id)
     set_sealing(alice, group_id, "hold")
     wait_until(
-        lambda: all(get_group(it, group_id)["unsynced_sealing"] == "hold" for it in (admin, member)),
+        lambda: all(
+            get_group(it, group_id)["unsynced_sealing"] == "hold" for it in (admin, member)
+        ),
         "all have the setting",
     )
     restart_device(admin, offline=True)
