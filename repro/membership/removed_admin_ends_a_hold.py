@@ -1,4 +1,4 @@
-"""A removed admin's offline switch to `allow` releases the draft of a member who lacks the removal."""
+"""A removed admin's offline switch to `allow` releases the draft of an unaware member."""
 
 from support import (
     IS_CONTROL,
@@ -48,9 +48,10 @@ def reproduce(cluster: Cluster) -> tuple[object, object]:
         return False, is_read()
     set_sealing(admin, group_id, "allow")
     member.import_lines(admin.export_lines())
-    is_read_without_consent = is_read()
+    if is_read():
+        return "queued", "read without the member's acceptance"
     set_sealing(member, group_id, "allow")
-    return (False, True), (is_read_without_consent, is_read())
+    return True, is_read()
 
 
 run_scenario(reproduce)
