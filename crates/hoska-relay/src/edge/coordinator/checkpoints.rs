@@ -1,7 +1,7 @@
 //! Keeps a [`DigestTracker`] for each topic that the edge follows, and sends what it finds to
 //! subscribers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use hoska_wire::Topic;
@@ -20,15 +20,16 @@ const ADVANCE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub(super) struct DigestTrackers {
-    by_topic: HashMap<Topic, DigestTracker>,
+    /// Each with whether it is in `active_topics`.
+    by_topic: HashMap<Topic, (DigestTracker, bool)>,
     /// The topics whose trackers have changed or are not balanced. The others cost nothing.
-    active_topics: BTreeSet<Topic>,
+    active_topics: Vec<Topic>,
     next_advance_time: Time,
 }
 
 impl DigestTrackers {
     pub fn add_topic(&mut self, topic: Topic) {
-        self.by_topic.insert(topic, DigestTracker::default());
+        self.by_topic.insert(topic, Default::default());
     }
 
     pub fn remove_topic(&mut self, topic: Topic) {
@@ -36,13 +37,15 @@ impl DigestTrackers {
     }
 
     pub fn record_answer(&mut self, topic: Topic, replica: Peer) {
-        self.by_topic.entry(topic).and_modify(|tracker| tracker.record_answer(replica));
+        self.by_topic.entry(topic).and_modify(|(tracker, _)| tracker.record_answer(replica));
     }
 
     pub fn edit(&mut self, topic: Topic, edit_tracker: impl FnOnce(&mut DigestTracker)) {
-        if let Some(tracker) = self.by_topic.get_mut(&topic) {
+        if let Some((tracker, is_active)) = self.by_topic.get_mut(&topic) {
             edit_tracker(tracker);
-            self.active_topics.insert(topic);
+            if !std::mem::replace(is_active, true) {
+                self.active_topics.push(topic);
+            }
         }
     }
 }
@@ -54,15 +57,22 @@ impl Coordinator {
         }
         let mut trackers = std::mem::take(&mut self.trackers);
         trackers.next_advance_time = now + ADVANCE_INTERVAL;
+        // A topic that was removed and added again is listed twice.
+        trackers.active_topics.sort();
+        trackers.active_topics.dedup();
         trackers.active_topics.retain(|&topic| {
-            let Some(tracker) = trackers.by_topic.get_mut(&topic) else { return false };
+            let Some((tracker, is_active)) = trackers.by_topic.get_mut(&topic) else {
+                return false;
+            };
             let versions = tracker.advance(|peer| self.get_replica_status(io, topic, peer), now);
-            for shard in self.deliveries.iter_shards(topic).filter(|_| !versions.is_empty()) {
+            let shards = (!versions.is_empty()).then(|| self.deliveries.iter_shards(topic));
+            for shard in shards.into_iter().flatten() {
                 let (connection, ids, versions) = (None, Vec::new(), versions.clone());
                 let input = ShardInput::DigestChanged { topic, connection, ids, versions };
                 io.workers.send_unless_stalled(shard, input);
             }
-            !tracker.is_balanced()
+            *is_active = !tracker.is_balanced();
+            *is_active
         });
         self.trackers = trackers;
     }
@@ -75,7 +85,7 @@ impl Coordinator {
         let tracker = trackers.by_topic.get_mut(&topic);
         let get_status = |peer| self.get_replica_status(io, topic, peer);
         let (ids, versions) = tracker
-            .map(|tracker| tracker.record_comparison(replica, known_version, get_status))
+            .map(|(tracker, _)| tracker.record_comparison(replica, known_version, get_status))
             .unwrap_or_default();
         self.trackers = trackers;
         if !ids.is_empty() || !versions.is_empty() {

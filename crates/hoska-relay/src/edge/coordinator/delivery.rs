@@ -1,6 +1,6 @@
 //! Merges what the replicas push into one stream of new events for the shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +26,9 @@ const TOPIC_BROADCASTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(50).unwrap();
 
 #[derive(Debug, Default)]
 pub(super) struct Deliveries {
-    topics: BTreeMap<TopicCursor, TopicState>,
+    topics: HashMap<Topic, TopicState>,
+    /// The keys of `topics`, by partition.
+    cursors: BTreeSet<TopicCursor>,
     recent_events: RecentMap<EventId, ()>,
     recent_broadcasts: RecentMap<(Topic, blake3::Hash), ()>,
 }
@@ -40,27 +42,28 @@ struct TopicState {
 
 impl Deliveries {
     pub fn iter_topics(&self) -> impl Iterator<Item = Topic> {
-        self.topics.keys().map(|(_, topic)| *topic)
+        self.cursors.iter().map(|(_, topic)| *topic)
     }
 
     pub fn iter_partition(&self, partition: Partition) -> impl Iterator<Item = Topic> {
         let range = (partition, FIRST_TOPIC)..=(partition, LAST_TOPIC);
-        self.topics.range(range).map(|((_, topic), _)| *topic)
+        self.cursors.range(range).map(|(_, topic)| *topic)
     }
 
     /// Returns true if `shard` is the first with a subscriber of `topic`.
     pub fn add_shard(&mut self, topic: Topic, shard: usize) -> bool {
-        let state = self.topics.entry(to_topic_cursor(topic)).or_default();
-        let is_first = state.shards == 0;
+        let state = self.topics.entry(topic).or_default();
         state.shards |= 1 << shard;
-        is_first
+        self.cursors.insert(to_topic_cursor(topic))
     }
 
     /// Returns true if `shard` was the last with a subscriber of `topic`.
     pub fn remove_shard(&mut self, topic: Topic, shard: usize) -> bool {
-        let Some(state) = self.topics.get_mut(&to_topic_cursor(topic)) else { return false };
+        let Some(state) = self.topics.get_mut(&topic) else { return false };
         state.shards &= !(1 << shard);
-        state.shards == 0 && self.topics.remove(&to_topic_cursor(topic)).is_some()
+        state.shards == 0
+            && self.topics.remove(&topic).is_some()
+            && self.cursors.remove(&to_topic_cursor(topic))
     }
 
     /// Returns true if the event `id` has been passed on.
@@ -74,7 +77,7 @@ impl Deliveries {
     }
 
     pub fn iter_shards(&self, topic: Topic) -> impl Iterator<Item = usize> + use<> {
-        let shards = self.topics.get(&to_topic_cursor(topic)).map_or(0, |state| state.shards);
+        let shards = self.topics.get(&topic).map_or(0, |state| state.shards);
         (0..(u64::BITS - shards.leading_zeros()) as usize)
             .filter(move |index| shards >> index & 1 == 1)
     }
@@ -149,7 +152,7 @@ impl Coordinator {
         let key = (topic, blake3::hash(&payload));
         let Deliveries { topics, recent_broadcasts, .. } = &mut self.deliveries;
         if recent_broadcasts.get(&key).is_none()
-            && let Some(state) = topics.get_mut(&to_topic_cursor(topic))
+            && let Some(state) = topics.get_mut(&topic)
             && state.broadcast_limit.try_consume(TOPIC_BROADCASTS_PER_SECOND, now)
         {
             recent_broadcasts.insert(key, ());

@@ -90,13 +90,13 @@ impl Coordinator {
     ) {
         let (missing, mut requests) = (&mut self.missing_messages, Requests::default());
         for (topic, id) in events {
-            let is_missing =
-                !self.deliveries.is_recent(&id) && missing.timers.len() < MAX_TIMER_COUNT;
-            let mut is_tracked = false;
+            let is_awaited =
+                || !self.deliveries.is_recent(&id) && missing.timers.len() < MAX_TIMER_COUNT;
+            let mut is_missing = false;
             self.trackers.edit(topic, |tracker| {
-                is_tracked = tracker.record_stored(peer, id, is_missing, now);
+                is_missing = tracker.record_stored(peer, id, is_awaited, now);
             });
-            if is_missing && is_tracked {
+            if is_missing {
                 let pusher = self.pushers.find_pusher(&topic).unwrap_or(peer);
                 missing.add_announcer(id, (peer, topic), pusher.id, now);
                 if pusher == peer {

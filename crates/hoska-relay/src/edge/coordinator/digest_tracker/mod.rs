@@ -51,6 +51,10 @@ pub(super) struct DigestTracker {
     changed_at: Time,
     /// Since when a digest delta has needed a report.
     differs_since: Option<Time>,
+    /// Every replica has had the only reported digest delta since the last [`Self::advance`].
+    is_in_agreement: bool,
+    /// No entry of a lag or lead is older than this. `None` if there is none.
+    oldest_entry_time: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -95,6 +99,7 @@ impl DigestTracker {
             })
         }));
         self.accounts.shrink_to_fit();
+        self.is_in_agreement = false;
         if previous.iter().any(|it| it.was_compared_early && it.has_answered) {
             self.discard_reports();
         } else if previous.iter().any(|account| account.is_reachable) {
@@ -108,7 +113,7 @@ impl DigestTracker {
         let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) else {
             return;
         };
-        (account.digest, self.changed_at) = (Some(digest), now);
+        (account.digest, self.changed_at, self.is_in_agreement) = (Some(digest), now, false);
         let was_compared_early = std::mem::take(&mut account.was_compared_early);
         let digest_delta = account.get_digest_delta(self.stream);
         if self.last_version == 0 {
@@ -122,44 +127,48 @@ impl DigestTracker {
 
     /// Records that `replica` has pushed an event, which the edge has passed on if `is_new`.
     pub fn record_push(&mut self, replica: Peer, id: EventId, is_new: bool, now: Time) {
+        self.record_stored(replica, id, || is_new, now);
         if is_new {
             self.record_delivery(id, now);
         }
-        self.record_stored(replica, id, false, now);
     }
 
     /// Records that the edge has passed on an event.
     pub fn record_delivery(&mut self, id: EventId, now: Time) {
         self.stream += id;
+        self.oldest_entry_time.get_or_insert(now);
         for account in &mut self.accounts {
             if account.lead.remove(&id).is_none() {
-                account.lag.insert(id, now);
+                self.is_in_agreement &= account.lag.insert(id, now).is_none();
             }
         }
     }
 
-    /// Records that `replica` has pushed or announced an event. With `is_awaited`, the edge expects
-    /// to pass that on soon. Returns false if `replica` is not one of the topic.
+    /// Records that `replica` has pushed or announced an event. Unless the edge has passed that on,
+    /// `is_awaited` tells whether it expects to do so soon. Returns true in that case.
     pub fn record_stored(
         &mut self,
         replica: Peer,
         id: EventId,
-        is_awaited: bool,
+        is_awaited: impl FnOnce() -> bool,
         now: Time,
     ) -> bool {
         let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) else {
             return false;
         };
         account.digest.iter_mut().for_each(|digest| *digest += id);
-        let is_delta_constant = account.lag.remove(&id).is_some()
-            || (is_awaited && account.lead.insert(id, now).is_none());
-        if !is_delta_constant {
-            self.changed_at = now;
+        if account.lag.remove(&id).is_some() {
+            return false;
+        }
+        let is_awaited = is_awaited();
+        self.oldest_entry_time.get_or_insert(now);
+        if !is_awaited || account.lead.insert(id, now).is_some() {
+            (self.changed_at, self.is_in_agreement) = (now, false);
             if account.was_compared_early {
                 self.discard_reports();
             }
         }
-        true
+        is_awaited
     }
 
     /// Returns what a device misses if it subscribes and then compares only with `replica`: events
@@ -187,6 +196,7 @@ impl DigestTracker {
         let mut versions = self.list_versions(get_status);
         for stale in versions.extract_if(.., |version| version.replicas.is_empty()) {
             self.reported.retain(|(_, version)| *version != stale.version);
+            self.is_in_agreement = false;
         }
         if versions.last().is_some_and(|newest| newest.version == known_version) {
             versions.clear();
@@ -206,6 +216,9 @@ impl DigestTracker {
         get_status: impl Fn(Peer) -> ReplicaStatus,
         now: Time,
     ) -> Vec<ReplicaVersion> {
+        if self.is_in_agreement && !self.may_have_expired_entry(now) {
+            return Vec::new();
+        }
         let (mut has_lost_replica, mut is_comparison_outdated) = (false, false);
         for account in &mut self.accounts {
             let is_reachable = get_status(account.replica) != ReplicaStatus::Unreachable;
@@ -218,6 +231,8 @@ impl DigestTracker {
             }
             is_comparison_outdated |= lead_count > 0 && account.was_compared_early;
         }
+        let entries = self.accounts.iter().flat_map(|it| it.lag.values().chain(it.lead.values()));
+        self.oldest_entry_time = entries.min().copied();
         if is_comparison_outdated {
             self.discard_reports();
         } else if has_lost_replica {
@@ -229,6 +244,8 @@ impl DigestTracker {
             digest_delta.filter(|_| status != ReplicaStatus::Unreachable).zip(Some(status))
         }));
         self.reported.retain(|(old, _)| digest_deltas.iter().flatten().any(|(new, _)| new == old));
+        self.is_in_agreement = matches!(self.reported[..], [(reported, _)]
+            if self.accounts.iter().all(|it| it.get_digest_delta(self.stream) == Some(reported)));
         let consensus = find_consensus(&digest_deltas);
         let (mut unreported, mut is_lagging) = (Vec::new(), false);
         for (account, &entry) in self.accounts.iter().zip(&digest_deltas) {
@@ -260,10 +277,16 @@ impl DigestTracker {
 
     /// Returns true if [`Self::advance`] has no work until the next change.
     pub fn is_balanced(&self) -> bool {
-        let [(digest_delta, _)] = self.reported[..] else { return false };
-        let is_equal =
-            |account: &Account| account.get_digest_delta(self.stream) == Some(digest_delta);
-        self.accounts.iter().all(|it| it.lag.is_empty() && it.lead.is_empty() && is_equal(it))
+        self.is_in_agreement && self.oldest_entry_time.is_none()
+    }
+
+    /// Also frees the lags and leads once all are empty, because most topics are idle.
+    fn may_have_expired_entry(&mut self, now: Time) -> bool {
+        if self.accounts.iter().all(|it| it.lag.is_empty() && it.lead.is_empty()) {
+            self.oldest_entry_time = None;
+            self.accounts.iter_mut().for_each(|it| (it.lag, it.lead) = Default::default());
+        }
+        self.oldest_entry_time.is_some_and(|time| now >= time + LAG_TIMEOUT)
     }
 
     fn is_only_report(&self, digest_delta: Option<Digest>) -> bool {
@@ -280,6 +303,7 @@ impl DigestTracker {
     /// Makes every digest delta new, so that all subscribers compare again.
     fn discard_reports(&mut self) {
         self.reported.clear();
+        self.is_in_agreement = false;
         self.last_version += 1;
     }
 

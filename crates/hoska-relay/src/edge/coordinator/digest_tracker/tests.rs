@@ -143,7 +143,7 @@ impl Model {
             }
             Some(Frame::Announce(id)) => {
                 let is_awaited = !self.recent_events.contains(&id);
-                self.tracker.record_stored(to_peer(index), id, is_awaited, self.now);
+                self.tracker.record_stored(to_peer(index), id, || is_awaited, self.now);
             }
             Some(Frame::Resend(id)) if self.recent_events.insert(id) => {
                 self.tracker.record_delivery(id, self.now);
