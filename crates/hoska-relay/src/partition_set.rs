@@ -28,6 +28,12 @@ impl PartitionSet {
         self.0[usize::from(partition / 64)] >> (partition % 64) & 1 == 1
     }
 
+    /// Iterates in ascending order.
+    pub fn iter(self) -> impl Iterator<Item = Partition> {
+        let words = (0..).step_by(64).zip(self.0).filter(|(_, word)| *word != 0);
+        words.flat_map(|(first, _)| first..first + 64).filter(move |it| self.contains(*it))
+    }
+
     /// Returns the lowest partition from `first` on.
     pub fn find_from(&self, first: Partition) -> Option<Partition> {
         (first..PARTITION_COUNT).find(|partition| self.contains(*partition))

@@ -11,6 +11,7 @@ mod pushers;
 mod query;
 mod reports;
 mod root_cache;
+mod route_inputs;
 mod routes;
 mod subscriptions;
 mod uploads;
@@ -30,12 +31,13 @@ use self::pushers::Pushers;
 use self::query::PendingQuery;
 use self::reports::Reports;
 use self::root_cache::RootCache;
+use self::route_inputs::RouteInputs;
 use self::routes::Route;
 use self::uploads::PendingCopy;
 use crate::context::Context;
 use crate::endpoint::Time;
 use crate::message::{Peer, ShardInput};
-use crate::partition_set::iter_partitions;
+use crate::partition_set::{PartitionSet, iter_partitions};
 use crate::protocol::{PeerFrame, PeerRequestId};
 use crate::workers::Io;
 
@@ -43,6 +45,9 @@ pub(crate) struct Coordinator {
     context: Arc<Context>,
     /// Indexed by partition.
     routes: Vec<Route>,
+    route_inputs: RouteInputs,
+    /// The partitions whose primary replicas do not suffice. Their routes can depend on any relay.
+    fallback_partitions: PartitionSet,
     reports: Reports,
     pushers: Pushers,
     deliveries: Deliveries,
@@ -60,8 +65,10 @@ impl Coordinator {
         Self {
             context,
             routes: iter_partitions().map(|_| Route::default()).collect(),
+            route_inputs: RouteInputs::default(),
+            fallback_partitions: PartitionSet::ALL,
             reports: Reports::default(),
-            pushers: Pushers::default(),
+            pushers: Pushers::new(),
             deliveries: Deliveries::default(),
             missing_messages: MissingMessages::default(),
             trackers: DigestTrackers::default(),

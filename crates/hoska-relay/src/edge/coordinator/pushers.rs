@@ -2,6 +2,7 @@
 //! announce their IDs, which exposes a pusher that omits or delays one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOr;
 use std::time::Duration;
 
 use hoska_wire::placement::get_partition;
@@ -18,7 +19,6 @@ use crate::workers::Io;
 /// A pusher that was late is avoided for this long.
 const PENALTY_PERIOD: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(super) struct Pushers {
     /// Indexed by partition. With `None`, every replica of the route pushes.
     by_partition: Vec<Option<Peer>>,
@@ -28,9 +28,15 @@ pub(super) struct Pushers {
 }
 
 impl Pushers {
+    pub fn new() -> Self {
+        let (announced_partitions, penalty_end_times) = Default::default();
+        let by_partition = iter_partitions().map(|_| None).collect();
+        Self { by_partition, announced_partitions, penalty_end_times }
+    }
+
     /// Returns the only replica that pushes the messages of `topic`, or `None` if all do.
     pub fn find_pusher(&self, topic: &Topic) -> Option<Peer> {
-        *self.by_partition.get(usize::from(get_partition(topic)))?
+        self.by_partition[usize::from(get_partition(topic))]
     }
 }
 
@@ -38,15 +44,18 @@ impl Coordinator {
     /// Avoids `late_pushers` from now on, and returns to those whose penalties have ended.
     pub(super) fn update_penalties(&mut self, io: &mut Io, late_pushers: &[RelayId], now: Time) {
         let end_times = &mut self.pushers.penalty_end_times;
-        let ended_count = end_times.extract_if(.., |_, time| *time <= now).count();
+        let ended = end_times.extract_if(.., |_, time| *time <= now).map(|(id, _)| id);
+        let ids = ended.chain(late_pushers.iter().copied());
+        let partitions =
+            ids.map(|id| io.peers.topology().get_roles(&id).primary).reduce(BitOr::bitor);
         end_times.extend(late_pushers.iter().map(|id| (*id, now + PENALTY_PERIOD)));
-        if ended_count > 0 || !late_pushers.is_empty() {
-            self.select_pushers(io, now);
+        if let Some(partitions) = partitions {
+            self.select_pushers(io, partitions, now);
         }
     }
 
-    /// Selects the pushers for the current routes, and tells each replica of its changes.
-    pub(super) fn select_pushers(&mut self, io: &mut Io, now: Time) {
+    /// Selects the pushers of `partitions`, and tells each replica of its changes.
+    pub(super) fn select_pushers(&mut self, io: &mut Io, partitions: PartitionSet, now: Time) {
         let (own_id, directory) = (self.context.id, io.peers.topology().directory());
         let zone = directory.find_relay(&own_id).map(|relay| &relay.zone);
         let same_zone_relays = directory.relays.iter().filter(|relay| Some(&relay.zone) == zone);
@@ -60,26 +69,28 @@ impl Coordinator {
             let is_remote_zone = !same_zone_ids.contains(&id);
             (is_silent, replica.is_full, penalty_end_time, replica.role, is_remote_zone, distance)
         };
-        let mut announced_partitions = BTreeMap::<Peer, PartitionSet>::new();
-        let pushers = iter_partitions().zip(&self.routes).map(|(partition, route)| {
+        let mut selections = BTreeMap::<Peer, PartitionSet>::new();
+        for partition in partitions.iter() {
+            let route = &self.routes[usize::from(partition)];
             // The replicas of such a route get different events.
             let replicas = if route.depends_on_one_primary() { &[] } else { route.replicas() };
-            let pusher = replicas.iter().min_by_key(to_preference)?.peer;
-            for peer in route.iter_peers().filter(|peer| *peer != pusher && peer.link.is_some()) {
-                announced_partitions.entry(peer).or_default().insert(partition);
-            }
-            Some(pusher)
-        });
-        self.pushers.by_partition = pushers.collect();
-        let mut previous = std::mem::take(&mut self.pushers.announced_partitions);
-        for (&peer, &partitions) in &announced_partitions {
-            if previous.remove(&peer) != Some(partitions) {
-                io.peers.send_frame(peer, PeerFrame::AnnounceOnly(partitions));
+            let pusher = replicas.iter().min_by_key(to_preference).map(|replica| replica.peer);
+            self.pushers.by_partition[usize::from(partition)] = pusher;
+            for peer in replicas.iter().map(|replica| replica.peer) {
+                if Some(peer) != pusher && peer.link.is_some() {
+                    selections.entry(peer).or_default().insert(partition);
+                    self.pushers.announced_partitions.entry(peer).or_default();
+                }
             }
         }
-        io.peers
-            .send_to_all(previous.into_keys(), PeerFrame::AnnounceOnly(PartitionSet::default()));
-        self.pushers.announced_partitions = announced_partitions;
+        self.pushers.announced_partitions.retain(|peer, announced| {
+            let selection = selections.get(peer).copied().unwrap_or_default();
+            let previous = std::mem::replace(announced, (*announced - partitions) | selection);
+            if *announced != previous {
+                io.peers.send_frame(*peer, PeerFrame::AnnounceOnly(*announced));
+            }
+            !announced.is_empty()
+        });
         self.request_from_new_pushers(io, now);
     }
 }

@@ -7,7 +7,7 @@ use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT};
 
 use super::Coordinator;
 use super::outages::Outages;
-use super::routes::Role;
+use super::routes::{Role, Route};
 use crate::endpoint::Time;
 use crate::message::{ReplicaInput, ShardInput};
 use crate::partition_set::iter_partitions;
@@ -59,7 +59,7 @@ impl Coordinator {
 
     pub(super) fn report_active_fallback_replicas(&mut self, io: &mut Io) {
         let mut active_fallback_replicas = ActiveFallbackReplicas::new();
-        for (partition, route) in iter_partitions().zip(&self.routes) {
+        for (partition, route) in self.iter_fallback_routes() {
             // Full primary replicas cannot take what fallback replicas outside the route have
             // saved, and devices do not ask those.
             let (id, reaches_primary) = (self.context.id, route.reaches_primary());
@@ -93,9 +93,14 @@ impl Coordinator {
     pub fn can_save_events(&self, io: &Io) -> bool {
         let min_replica_count = SAVED_RECEIPT_COUNT.min(io.peers.topology().get_replica_count());
         let own_partitions = io.peers.topology().get_roles(&self.context.id).replica;
-        iter_partitions().zip(&self.routes).all(|(partition, route)| {
+        self.iter_fallback_routes().all(|(partition, route)| {
             route.count_writable_replicas() >= min_replica_count
                 && (route.reaches_primary() || !own_partitions.contains(partition))
         })
+    }
+
+    /// Every other route has two writable primary replicas.
+    fn iter_fallback_routes(&self) -> impl Iterator<Item = (Partition, &Route)> {
+        self.fallback_partitions.iter().map(|it| (it, &self.routes[usize::from(it)]))
     }
 }

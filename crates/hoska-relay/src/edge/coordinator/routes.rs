@@ -12,12 +12,13 @@ use crate::peers::Peers;
 use crate::protocol::ReplicaState;
 use crate::workers::Io;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Route {
     /// The available primary replicas, even silent or full ones, and as many fallback replicas as
     /// it takes to save an event. The full fallback replicas before those remain, because they may
     /// have saved events earlier.
     replicas: Vec<RouteReplica>,
+    needs_fallback: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +112,7 @@ impl Coordinator {
                 ..build_replica(peer, role)
             }
         });
-        let mut route = Route { replicas: primaries.collect() };
+        let mut route = Route { replicas: primaries.collect(), needs_fallback: false };
         let responsive_count = route.count_responsive_replicas();
         let degraded_count = route.replicas.iter().filter(|primary| primary.lacks_link).count();
         // A failed link has two ends. Anything else is the failure of a primary replica.
@@ -121,7 +122,11 @@ impl Coordinator {
         let mut fallback_replicas = iter_fallback_replicas(&io.peers, partition);
         // One replica suffices for deliveries, and each further one costs the devices a comparison.
         let is_bypassed = |route: &Route| route.iter_peers().all(|it| io.peers.is_bypassed(&it.id));
-        while (route.count_writable_replicas() < SAVED_RECEIPT_COUNT || is_bypassed(&route))
+        let needs_fallback = |route: &Route| {
+            route.count_writable_replicas() < SAVED_RECEIPT_COUNT || is_bypassed(route)
+        };
+        route.needs_fallback = needs_fallback(&route);
+        while needs_fallback(&route)
             && let Some((peer, state)) = fallback_replicas.next()
         {
             route.replicas.push(RouteReplica {
@@ -134,10 +139,15 @@ impl Coordinator {
 
     pub fn update_routes(&mut self, io: &mut Io, now: Time) {
         let mut subscription_changes = SubscriptionChanges::default();
-        for partition in iter_partitions() {
+        let partitions =
+            self.route_inputs.update(&io.peers) | std::mem::take(&mut self.fallback_partitions);
+        for partition in partitions.iter() {
             let route = self.build_route(io, partition);
+            if route.needs_fallback {
+                self.fallback_partitions.insert(partition);
+            }
             let previous = &self.routes[usize::from(partition)];
-            if route.replicas == previous.replicas {
+            if route == *previous {
                 continue;
             }
             let topics: Vec<Topic> = self.deliveries.iter_partition(partition).collect();
@@ -147,7 +157,11 @@ impl Coordinator {
             }
             self.routes[usize::from(partition)] = route;
         }
-        self.select_pushers(io, now);
+        debug_assert!(
+            iter_partitions().map(|it| self.build_route(io, it)).eq(self.routes.iter().cloned()),
+            "RouteInputs lacks an input of build_route"
+        );
+        self.select_pushers(io, partitions, now);
         self.send_subscription_changes(io, subscription_changes);
         self.report_unreachable_relays(io, now);
         self.advance_publishes(io, now);
