@@ -116,7 +116,7 @@ impl Coordinator {
         if !self.deliveries.is_recent(&id)
             && let Some(envelope) = self.verify_push(peer, topic, id, bytes)
         {
-            self.trackers.edit(topic, |tracker| tracker.record_delivery(id, now));
+            self.trackers.edit(topic, |tracker| tracker.record_delivery(id, None, now));
             self.deliver_event(io, &envelope, now);
         }
     }
@@ -141,7 +141,7 @@ impl Coordinator {
 
     fn deliver_event(&mut self, io: &mut Io, envelope: &Arc<Envelope>, now: Time) {
         self.deliveries.recent_events.insert(envelope.id(), ());
-        self.missing_messages.remove_message(&envelope.id());
+        self.missing_messages.remove_message(envelope.id());
         for shard in self.deliveries.iter_shards(envelope.topic()) {
             let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
             io.workers.send_unless_stalled(shard, input);

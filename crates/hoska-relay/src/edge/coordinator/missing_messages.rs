@@ -2,10 +2,10 @@
 //!
 //! Whatever is not obtained here remains in a digest delta, so subscribers compare and fetch it.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use hoska_wire::{EventId, RelayId, Topic};
+use hoska_wire::{EventId, Topic};
 
 use super::Coordinator;
 use crate::endpoint::Time;
@@ -13,23 +13,28 @@ use crate::message::Peer;
 use crate::protocol::{MAX_REQUESTED_IDS, PeerFrame};
 use crate::workers::Io;
 
-/// After this long, the next announcer is asked. Above the time for which a push waits for a write.
-const RESEND_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TIMER_COUNT: usize = 1 << 16;
+/// A pusher is late this long after an announcement. Above the time for which it delays a write.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this long, the next announcer is asked. A shorter wait would add copies to a congestion.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_MISSING_COUNT: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct MissingMessages {
     by_id: HashMap<EventId, MissingMessage>,
-    /// In the order of their deadlines. One that is not the deadline of its message has no effect.
-    timers: VecDeque<(Time, EventId)>,
+    /// By deadline, and then in the order of announcement, which puts parents first.
+    timers: BTreeSet<(Time, u64, EventId)>,
+    last_serial: u64,
 }
 
 struct MissingMessage {
     /// The replicas that have not been asked yet, each with the topic that it has named.
     announcers: Vec<(Peer, Topic)>,
-    /// The pusher that is late at the deadline. `None` once an announcer has been asked.
-    pusher: Option<RelayId>,
+    /// The pusher or, with `is_requested`, the announcer that was asked last.
+    source: Peer,
+    is_requested: bool,
     deadline: Time,
+    serial: u64,
 }
 
 #[derive(Default)]
@@ -46,37 +51,33 @@ impl Requests {
 }
 
 impl MissingMessages {
-    pub fn remove_message(&mut self, id: &EventId) {
-        self.by_id.remove(id);
+    pub fn remove_message(&mut self, id: EventId) {
+        if let Some(message) = self.by_id.remove(&id) {
+            self.timers.remove(&(message.deadline, message.serial, id));
+        }
     }
 
-    fn add_announcer(&mut self, id: EventId, announcer: (Peer, Topic), pusher: RelayId, now: Time) {
+    fn add_announcer(&mut self, id: EventId, announcer: (Peer, Topic), source: Peer, now: Time) {
         let message = self.by_id.entry(id).or_insert_with(|| {
-            let deadline = now + RESEND_TIMEOUT;
-            self.timers.push_back((deadline, id));
-            MissingMessage { announcers: Vec::new(), pusher: Some(pusher), deadline }
+            self.last_serial += 1;
+            let (deadline, serial) = (now + PUSH_TIMEOUT, self.last_serial);
+            self.timers.insert((deadline, serial, id));
+            MissingMessage { announcers: Vec::new(), source, is_requested: false, deadline, serial }
         });
         if message.announcers.iter().all(|(peer, _)| *peer != announcer.0) {
             message.announcers.push(announcer);
         }
     }
 
-    /// Requests the message `id` from the first announcer that `is_selected`, if there is one.
-    fn request_message(
-        &mut self,
-        id: EventId,
-        is_selected: impl Fn(Peer, &Topic) -> bool,
-        requests: &mut Requests,
-        now: Time,
-    ) -> Option<()> {
-        let message = self.by_id.get_mut(&id)?;
-        let index =
-            message.announcers.iter().position(|(peer, topic)| is_selected(*peer, topic))?;
+    /// Requests the message `id` from its announcer at `index`.
+    fn request_message(&mut self, id: EventId, index: usize, requests: &mut Requests, now: Time) {
+        let Some(message) = self.by_id.get_mut(&id) else { return };
         let (peer, topic) = message.announcers.remove(index);
         requests.0.entry(peer).or_default().push((topic, id));
-        (message.pusher, message.deadline) = (None, now + RESEND_TIMEOUT);
-        self.timers.push_back((message.deadline, id));
-        Some(())
+        self.timers.remove(&(message.deadline, message.serial, id));
+        (message.source, message.is_requested, message.deadline) =
+            (peer, true, now + RESEND_TIMEOUT);
+        self.timers.insert((message.deadline, message.serial, id));
     }
 }
 
@@ -88,52 +89,62 @@ impl Coordinator {
         events: Vec<(Topic, EventId)>,
         now: Time,
     ) {
-        let (missing, mut requests) = (&mut self.missing_messages, Requests::default());
+        let mut requests = Requests::default();
         for (topic, id) in events {
-            let is_awaited =
-                || !self.deliveries.is_recent(&id) && missing.timers.len() < MAX_TIMER_COUNT;
+            let has_capacity = self.missing_messages.by_id.len() < MAX_MISSING_COUNT;
+            let is_awaited = || has_capacity && !self.deliveries.is_recent(&id);
             let mut is_missing = false;
             self.trackers.edit(topic, |tracker| {
                 is_missing = tracker.record_stored(peer, id, is_awaited, now);
             });
             if is_missing {
                 let pusher = self.pushers.find_pusher(&topic).unwrap_or(peer);
-                missing.add_announcer(id, (peer, topic), pusher.id, now);
-                if pusher == peer {
-                    // It has stored the message before it became the pusher.
-                    missing.request_message(id, |other, _| other == peer, &mut requests, now);
-                }
+                self.missing_messages.add_announcer(id, (peer, topic), pusher, now);
+                self.request_from_pusher(io, id, &mut requests, now);
             }
         }
         requests.send(io);
     }
 
-    /// Requests the missing messages that a replica has announced before it became their pusher.
     pub(super) fn request_from_new_pushers(&mut self, io: &mut Io, now: Time) {
-        let (missing, mut requests) = (&mut self.missing_messages, Requests::default());
-        let is_pusher =
-            |peer, topic: &Topic| self.pushers.find_pusher(topic).is_none_or(|it| it == peer);
-        for id in Vec::from_iter(missing.timers.iter().map(|(_, id)| *id)) {
-            missing.request_message(id, is_pusher, &mut requests, now);
+        let mut requests = Requests::default();
+        for id in Vec::from_iter(self.missing_messages.timers.iter().map(|(_, _, id)| *id)) {
+            self.request_from_pusher(io, id, &mut requests, now);
         }
         requests.send(io);
+    }
+
+    /// Requests the message `id` if a replica has announced it before it became the pusher.
+    fn request_from_pusher(&mut self, io: &Io, id: EventId, requests: &mut Requests, now: Time) {
+        let is_pusher = |(peer, topic): &(Peer, Topic)| {
+            self.pushers.find_pusher(topic).is_none_or(|pusher| pusher == *peer)
+        };
+        if let Some(message) = self.missing_messages.by_id.get(&id)
+            && (!message.is_requested || io.peers.is_suspected(&message.source.id))
+            && let Some(index) = message.announcers.iter().position(is_pusher)
+        {
+            self.missing_messages.request_message(id, index, requests, now);
+        }
     }
 
     /// Requests each overdue message from its next announcer, and replaces its pusher.
     pub(super) fn request_overdue_messages(&mut self, io: &mut Io, now: Time) {
         let (missing, mut requests) = (&mut self.missing_messages, Requests::default());
-        let mut late_pushers = Vec::new();
-        while let Some((deadline, id)) = missing.timers.pop_front_if(|(time, _)| *time <= now) {
-            let Some(message) = missing.by_id.get(&id).filter(|it| it.deadline == deadline) else {
-                continue;
-            };
-            late_pushers.extend(message.pusher);
-            if missing.request_message(id, |_, _| true, &mut requests, now).is_none() {
-                missing.by_id.remove(&id);
+        let (mut late_pushers, mut late_count) = (BTreeSet::new(), 0);
+        let overdue = missing.timers.iter().take_while(|(deadline, ..)| *deadline <= now);
+        for id in Vec::from_iter(overdue.map(|(_, _, id)| *id)) {
+            let Some(message) = missing.by_id.get(&id) else { continue };
+            if !message.is_requested {
+                late_pushers.insert(message.source.id);
+                late_count += 1;
+            }
+            match message.announcers.is_empty() {
+                true => missing.remove_message(id),
+                false => missing.request_message(id, 0, &mut requests, now),
             }
         }
         requests.send(io);
-        self.context.metrics.late_messages.inc_by(late_pushers.len() as u64);
+        self.context.metrics.late_messages.inc_by(late_count);
         self.update_penalties(io, &late_pushers, now);
     }
 }

@@ -42,7 +42,12 @@ impl Pushers {
 
 impl Coordinator {
     /// Avoids `late_pushers` from now on, and returns to those whose penalties have ended.
-    pub(super) fn update_penalties(&mut self, io: &mut Io, late_pushers: &[RelayId], now: Time) {
+    pub(super) fn update_penalties(
+        &mut self,
+        io: &mut Io,
+        late_pushers: &BTreeSet<RelayId>,
+        now: Time,
+    ) {
         let end_times = &mut self.pushers.penalty_end_times;
         let ended = end_times.extract_if(.., |_, time| *time <= now).map(|(id, _)| id);
         let ids = ended.chain(late_pushers.iter().copied());

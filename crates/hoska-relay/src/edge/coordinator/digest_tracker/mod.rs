@@ -127,18 +127,22 @@ impl DigestTracker {
 
     /// Records that `replica` has pushed an event, which the edge has passed on if `is_new`.
     pub fn record_push(&mut self, replica: Peer, id: EventId, is_new: bool, now: Time) {
-        self.record_stored(replica, id, || is_new, now);
-        if is_new {
-            self.record_delivery(id, now);
+        match is_new {
+            true => self.record_delivery(id, Some(replica), now),
+            false => _ = self.record_stored(replica, id, || false, now),
         }
     }
 
-    /// Records that the edge has passed on an event.
-    pub fn record_delivery(&mut self, id: EventId, now: Time) {
+    /// Records that the edge has passed on an event. A resent one has no `pusher`.
+    pub fn record_delivery(&mut self, id: EventId, pusher: Option<Peer>, now: Time) {
         self.stream += id;
         self.oldest_entry_time.get_or_insert(now);
         for account in &mut self.accounts {
-            if account.lead.remove(&id).is_none() {
+            let was_announced = account.lead.remove(&id).is_some();
+            if Some(account.replica) == pusher {
+                account.digest.iter_mut().for_each(|digest| *digest += id);
+                self.is_in_agreement &= !was_announced;
+            } else if !was_announced {
                 self.is_in_agreement &= account.lag.insert(id, now).is_none();
             }
         }

@@ -146,7 +146,7 @@ impl Model {
                 self.tracker.record_stored(to_peer(index), id, || is_awaited, self.now);
             }
             Some(Frame::Resend(id)) if self.recent_events.insert(id) => {
-                self.tracker.record_delivery(id, self.now);
+                self.tracker.record_delivery(id, None, self.now);
                 self.subscribers.iter_mut().for_each(|it| _ = it.known_ids.insert(id.to_short()));
             }
             Some(Frame::Resend(_)) | None => {}
