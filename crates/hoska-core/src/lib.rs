@@ -51,6 +51,7 @@ use std::path::Path;
 
 pub use crate::events::transfer::ExportCursor;
 pub use crate::membership::admission::Admission;
+pub use crate::membership::batches::MAX_BATCH_DELAY;
 use hoska_gate::Gate;
 pub use hoska_gate::Limits;
 use hoska_group::{

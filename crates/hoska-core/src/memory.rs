@@ -19,6 +19,7 @@ use crate::events::repair::AnswerLog;
 use crate::groups::keyring::KeyAccess;
 use crate::groups::merge_schedule::MergeSchedule;
 use crate::groups::revocation_order::RevocationOrder;
+use crate::membership::batches::ChangeBatches;
 use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
 use hoska_sync::store::{Changes, SyncTime, UploadPosition};
@@ -44,6 +45,9 @@ pub struct Memory {
     pub groups_with_current_logs: BTreeSet<Topic>,
     pub revocation_order: RevocationOrder,
     pub merge_schedule: MergeSchedule,
+    pub change_batches: ChangeBatches,
+    /// This device's last key of each group and when it was made, if its upload started at once.
+    pub live_keys: BTreeMap<Topic, (EventId, SyncTime)>,
     /// Other users' devices that were sent the current version of the user's log, by group.
     pub log_delegates: BTreeSet<(Topic, DeviceId)>,
     /// Groups that may have drafts to seal or a rotation to make once they are synced.
@@ -127,6 +131,8 @@ impl Memory {
             groups_with_current_logs: BTreeSet::new(),
             revocation_order: RevocationOrder::default(),
             merge_schedule: MergeSchedule::default(),
+            change_batches: ChangeBatches::default(),
+            live_keys: BTreeMap::new(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),
             last_work_topic: None,
@@ -189,6 +195,18 @@ impl Memory {
 
     pub fn is_revoked(&self) -> bool {
         self.contact.as_ref().is_some_and(|contact| !contact.log.is_live(self.secrets.id()))
+    }
+
+    /// Returns whether the device has caught up with its inbox at relays that still respond.
+    pub fn is_connected(&self) -> bool {
+        self.synced_topics.contains(&self.get_inbox())
+    }
+
+    /// Returns this device's last key of `topic` if it is recent and was uploaded at once. The authors of
+    /// concurrent keys are then probably connected too.
+    pub fn find_live_key(&self, topic: Topic) -> Option<EventId> {
+        let &(key_id, time) = self.live_keys.get(&topic)?;
+        (time >= self.sync_clock.get_min_sync_time()).then_some(key_id)
     }
 
     /// Returns how much of `topic` is known to be what relays have.

@@ -216,6 +216,15 @@ impl SyncStore for Engine {
         })
     }
 
+    fn list_id_page(
+        &mut self,
+        bucket: (Topic, Class, Epoch),
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error> {
+        self.transact(|transaction| transaction.list_id_page(bucket, after, max_count))
+    }
+
     fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
             let mut entries = BTreeSet::new();
@@ -308,6 +317,7 @@ impl SyncStore for Engine {
                 }
             }
             transaction.record_relay_contact()?;
+            transaction.poll_batches(Duration::ZERO)?;
             transaction.look_up_saved_grants()
         })
     }
@@ -321,6 +331,7 @@ impl SyncStore for Engine {
             self.memory.request_delay,
             self.memory.rotation_delay,
             self.memory.merge_schedule.get_delay(),
+            self.memory.change_batches.get_delay(),
             confirmation_delay,
         ];
         delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))

@@ -149,14 +149,26 @@ impl Batch<'_> {
     /// Lists the ID and the first [`PAYLOAD_HEAD_LENGTH`] payload bytes of each event, in any
     /// state, whose ID starts with `prefix`.
     pub fn list_by_prefix(&self, prefix: &[u8]) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
+        self.list_page_by_prefix(prefix, None, usize::MAX)
+    }
+
+    /// Like [`Batch::list_by_prefix`], for the first `max_count` IDs that follow `after`, ascending.
+    pub fn list_page_by_prefix(
+        &self,
+        prefix: &[u8],
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
         let (first, last) = EventId::bound_prefix(prefix);
         let query = formatcp!(
             "SELECT id, substr(payload, 1, ?3) FROM gate_entries
-             WHERE id BETWEEN ?1 AND ?2 AND {IS_OUTCOME}
+             WHERE id BETWEEN ?1 AND ?2 AND id IS NOT ?4 AND {IS_OUTCOME}
              UNION ALL SELECT id, substr(payload, 1, ?3) FROM gate_waiters
-             WHERE id BETWEEN ?1 AND ?2"
+             WHERE id BETWEEN ?1 AND ?2 AND id IS NOT ?4 ORDER BY id LIMIT ?5"
         );
-        let parameters = (first.0, last.0, PAYLOAD_HEAD_LENGTH);
+        let (first, max_count) =
+            (after.map_or(first, |id| id.max(first)), max_count.min(i32::MAX as usize));
+        let parameters = (first.0, last.0, PAYLOAD_HEAD_LENGTH, after.map(|id| id.0), max_count);
         self.query_all(query, parameters, |row| Ok((EventId(row.get(0)?), row.get(1)?)))
     }
 

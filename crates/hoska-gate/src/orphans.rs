@@ -61,12 +61,19 @@ impl Root {
         })
     }
 
-    fn get_backoff_ms(&self) -> u64 {
+    /// Returns the time of the next request. Those at the longest interval for a condition kind
+    /// become due together, so that they share a broadcast.
+    fn compute_next_due_ms(&self, now_ms: u64) -> u64 {
         let exponent = self.request_count.saturating_sub(QUICK_REQUEST_COUNT).min(16);
         let is_event = self.condition.condition_kind == Condition::SETTLED;
         let max_interval =
             if is_event { MAX_EVENT_INTERVAL_MS } else { MAX_CONDITION_KIND_INTERVAL_MS };
-        (QUICK_REQUEST_INTERVAL_MS << exponent).min(max_interval)
+        match (QUICK_REQUEST_INTERVAL_MS << exponent).min(max_interval) {
+            interval if interval == max_interval && !is_event => {
+                (now_ms + 1).next_multiple_of(interval)
+            }
+            interval => now_ms + interval,
+        }
     }
 }
 
@@ -229,7 +236,7 @@ impl Batch<'_> {
             self.execute(
                 "UPDATE gate_conditions SET request_count = request_count + 1, due_ms = ?
                  WHERE number = ?",
-                (now_ms + root.get_backoff_ms(), root.number),
+                (root.compute_next_due_ms(now_ms), root.number),
             )?;
             due_roots.push(root);
         }

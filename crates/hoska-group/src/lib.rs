@@ -46,9 +46,9 @@ pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};
 pub use group::{
-    Announcement, AnnouncementKind, Authored, DecisionOptions, Group, GroupInbox, KeyOptions,
-    KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, MembershipGap, MergeDuty, UnopenedEvent,
-    UnopenedVerdict, create_group,
+    Announcement, AnnouncementKind, Authored, DecisionOptions, FIRST_UNRANKED_ATTEMPT, Group,
+    GroupInbox, KeyOptions, KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY, MembershipGap, MergeDuty,
+    UnopenedEvent, UnopenedVerdict, create_group,
 };
 pub use identity::{
     AgreementKey, Author, Contact, DeviceId, DeviceKeys, DeviceSecrets, Generation, GroupCutoff,

@@ -5,6 +5,7 @@
 //! [`Client::get_deadline`]. Time and randomness are arguments, so a seed reproduces a run.
 
 mod arrivals;
+mod background;
 mod backoff;
 pub mod binding;
 mod client;

@@ -91,6 +91,14 @@ pub enum Presence {
     Settled,
 }
 
+impl Presence {
+    /// Returns false for an unverified copy from a relay. A relay that corrupts each uploaded copy
+    /// would multiply those.
+    pub fn is_uploadable(self) -> bool {
+        matches!(self, Self::Settled | Self::HeldImport)
+    }
+}
+
 /// Orders the upload queue: an event follows its dependencies. Positions are never reused.
 pub type UploadPosition = u64;
 
@@ -261,6 +269,15 @@ pub trait SyncStore: BindingStore {
     /// Lists the IDs that one digest covers, ascending.
     fn list_ids(&mut self, topic: Topic, class: Class, epoch: Epoch)
     -> Result<Vec<EventId>, Error>;
+
+    /// Lists the first `max_count` of those IDs that follow `after`. Its cost does not depend on the
+    /// number of the others.
+    fn list_id_page(
+        &mut self,
+        bucket: (Topic, Class, Epoch),
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error>;
 
     /// Orders `ids` by when their events were settled, with the others last.
     fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error>;

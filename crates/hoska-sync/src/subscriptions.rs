@@ -80,6 +80,10 @@ impl Subscriptions {
         self.interests.get(&topic).is_some_and(|interest| interest.mode == TopicMode::Subscribed)
     }
 
+    pub fn is_forwarded(&self, topic: Topic) -> bool {
+        self.interests.get(&topic).is_some_and(|interest| interest.mode == TopicMode::Forwarded)
+    }
+
     /// Returns how long the subscriptions of one connection occupy a 2G uplink.
     pub fn estimate_slow_transfer_time(&self) -> Duration {
         SLOW_SUBSCRIPTION_TIME * self.interests.len() as u32

@@ -8,7 +8,7 @@ mod link;
 mod observer;
 mod operations;
 pub mod plan;
-mod queued_grants;
+mod queued_changes;
 mod revocations;
 mod shaping;
 
@@ -34,7 +34,7 @@ use commits::CommitTimes;
 use link::Link;
 use observer::KnownGroup;
 use plan::{DevicePlan, Operation, Phase, Progress, is_save_timed};
-use queued_grants::QueuedGrant;
+use queued_changes::PendingChange;
 use revocations::Revocation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,8 +65,8 @@ struct Application {
     groups: RefCell<BTreeMap<GroupIndex, KnownGroup>>,
     unsaved: RefCell<BTreeMap<SendIndex, UnsavedSend>>,
     has_sent: Notify,
-    queued_grants: RefCell<Vec<QueuedGrant>>,
-    has_queued_grant: Notify,
+    queued_changes: RefCell<Vec<PendingChange>>,
+    has_queued_change: Notify,
     revocations: RefCell<Vec<Revocation>>,
 }
 
@@ -96,8 +96,8 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         groups: RefCell::default(),
         unsaved: RefCell::default(),
         has_sent: Notify::new(),
-        queued_grants: RefCell::default(),
-        has_queued_grant: Notify::new(),
+        queued_changes: RefCell::default(),
+        has_queued_change: Notify::new(),
         revocations: RefCell::default(),
         plan,
     };
@@ -105,7 +105,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
     tokio::select! {
         result = application.follow_phases(commands) => result?,
         result = application.follow_operations() => result?,
-        result = application.follow_queued_grants() => result?,
+        result = application.follow_queued_changes() => result?,
         result = application.report_progress(reports) => result?,
     }
     application.record_final_state().await

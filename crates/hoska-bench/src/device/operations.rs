@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use hoska_device::model::{
-    EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, NewMessage, QueuedChange, Role,
+    EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, MembershipAction, NewMessage, Role,
+    UserId,
 };
+use hoska_device::{Admission, Engine, Error};
 use hoska_wire::{Class, Envelope};
 
 use super::plan::{ChangeRequest, Operation, parse_name};
-use super::queued_grants::QueuedGrant;
+use super::queued_changes::PendingChange;
 use super::{Application, UnsavedSend};
 use crate::clock::{Micros, get_time};
 use crate::record::Entry;
@@ -114,19 +116,23 @@ impl Application {
     async fn make_change(&self, change: ChangeIndex, request: &ChangeRequest) -> Result<()> {
         match request.clone() {
             ChangeRequest::Grant { group, contact } => {
-                self.add_member(change, group, contact).await
+                let id = self.get_group_id(group).await?;
+                let add = move |engine: &mut Engine| {
+                    engine.admit_members(id, &Admission::parse(&[contact])?, Role::Member)?;
+                    let queued = engine.get_group(id)?.queued_changes.pop();
+                    Ok(queued.filter(|it| it.error.is_none()).map(|it| it.user_id))
+                };
+                self.request_change(change, (group, id), MembershipAction::Grant, add).await
             }
             ChangeRequest::Remove { group, user } => {
                 let id = self.get_group_id(group).await?;
                 let members = self.device.call(move |engine| engine.get_group(id)).await?.members;
                 let member = members.iter().find(|member| parse_name(&member.name) == Some(user));
                 let user_id = member.with_context(|| format!("user {user} is not listed"))?.user_id;
-                let entries = self.device.call(move |engine| {
-                    let sequence = engine.get_feed_sequence();
-                    engine.remove_member(id, user_id, None)?;
-                    engine.read_feed(sequence, MAX_PAGE_LENGTH)
-                });
-                self.record_change(change, entries.await?).await
+                let remove = move |engine: &mut Engine| {
+                    Ok(engine.remove_in_batch(id, user_id)?.then_some(user_id))
+                };
+                self.request_change(change, (group, id), MembershipAction::Remove, remove).await
             }
             ChangeRequest::Link { link_request } => {
                 self.device.call(move |engine| engine.link_device(&link_request)).await?;
@@ -136,28 +142,32 @@ impl Application {
         }
     }
 
-    /// Records the grant's event, or leaves that to [`Self::follow_queued_grants`].
-    async fn add_member(
+    /// Makes the engine's `call`, which returns the user if it has queued the change. Records the event,
+    /// or leaves that to [`Self::follow_queued_changes`]. Unlike the calls of a `Device`, this waits
+    /// for no relay, so the schedule stays an open loop.
+    async fn request_change(
         &self,
         change: ChangeIndex,
-        group: GroupIndex,
-        contact: String,
+        (group, group_id): (GroupIndex, GroupId),
+        action: MembershipAction,
+        call: impl FnOnce(&mut Engine) -> Result<Option<UserId>, Error> + std::marker::Send + 'static,
     ) -> Result<()> {
-        let group_id = self.get_group_id(group).await?;
         let call = self.device.call(move |engine| {
             let sequence = engine.get_feed_sequence();
-            engine.add_members(group_id, &[contact], Role::Member)?;
-            let queued = engine.get_group(group_id)?.queued_changes.pop();
-            let entries = engine.read_feed(sequence, MAX_PAGE_LENGTH)?;
-            Ok((queued.filter(|it| it.error.is_none()), entries, engine.get_feed_sequence()))
+            let queued_user = call(engine)?;
+            Ok((
+                queued_user,
+                engine.read_feed(sequence, MAX_PAGE_LENGTH)?,
+                engine.get_feed_sequence(),
+            ))
         });
-        let (queued, entries, sequence) = call.await?;
-        let Some(QueuedChange { user_id, .. }) = queued else {
+        let (queued_user, entries, sequence) = call.await?;
+        let Some(user_id) = queued_user else {
             return self.record_change(change, entries).await;
         };
-        let grant = QueuedGrant { change, group, group_id, user_id, sequence };
-        self.queued_grants.borrow_mut().push(grant);
-        self.has_queued_grant.notify_one();
+        let pending = PendingChange { change, group, group_id, action, user_id, sequence };
+        self.queued_changes.borrow_mut().push(pending);
+        self.has_queued_change.notify_one();
         Ok(())
     }
 

@@ -136,17 +136,39 @@ impl Transaction<'_> {
         class: Class,
         epoch: Epoch,
     ) -> Result<Vec<EventId>, Error> {
-        let mut ids = Vec::new();
-        for (prefix, _) in self.list_buckets(topic, &[class], epoch)? {
-            for (id, payload) in self.gate.list_by_prefix(&prefix.0)? {
+        self.list_id_page((topic, class, epoch), None, usize::MAX)
+    }
+
+    /// Lists the first `max_count` of those IDs that follow `after`.
+    pub fn list_id_page(
+        &mut self,
+        bucket @ (topic, class, epoch): (Topic, Class, Epoch),
+        mut after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error> {
+        self.buckets.flush(&self.gate)?;
+        let query = "SELECT prefix FROM buckets WHERE topic = ? AND class = ? AND epoch = ?
+                     AND prefix >= ifnull(?, x'') ORDER BY prefix LIMIT ?";
+        let (first_prefix, mut ids) = (after.map(|id| id.key_prefix().0), Vec::new());
+        // Each prefix but the first has an event that follows `after`.
+        let prefix_count = max_count.saturating_add(1).min(i32::MAX as usize);
+        let parameters = (topic.0, class as u8, epoch, first_prefix, prefix_count);
+        for prefix in self.gate.query_all(query, parameters, |row| row.get(0).map(KeyPrefix))? {
+            while ids.len() < max_count {
+                let count = max_count - ids.len();
+                let events = self.gate.list_page_by_prefix(&prefix.0, after, count)?;
                 // A damaged event must not stop the comparison that may fetch it again.
-                let Ok(preamble) = Preamble::parse(id, &payload) else { continue };
-                if (preamble.topic, preamble.class, preamble.epoch) == (topic, class, epoch) {
-                    ids.push(id);
+                let matches = events.iter().filter(|(id, head)| {
+                    Preamble::parse(*id, head)
+                        .is_ok_and(|it| (it.topic, it.class, it.epoch) == bucket)
+                });
+                ids.extend(matches.map(|(id, _)| *id));
+                after = events.last().map(|(id, _)| *id).or(after);
+                if events.len() < count {
+                    break;
                 }
             }
         }
-        ids.sort_unstable();
         Ok(ids)
     }
 }

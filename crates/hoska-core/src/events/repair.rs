@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hoska_gate::{Condition, Root};
-use hoska_group::{Author, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLog};
+use hoska_group::{
+    Author, FIRST_UNRANKED_ATTEMPT, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLog,
+};
 use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
@@ -72,13 +74,17 @@ impl Transaction<'_> {
     pub fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         self.poll_unconfirmed_grants(elapsed)?;
         self.poll_merges(elapsed)?;
+        self.poll_batches(elapsed)?;
         let mut batches = BTreeMap::<_, Vec<EventId>>::new();
         let mut returning_epochs = BTreeMap::new();
         for root in self.gate.poll_roots(elapsed)? {
             returning_epochs.extend(self.find_returning_epoch(&root)?.map(|it| (root.topic, it)));
             if let Some(kind) = self.classify_root(&root)? {
+                // All later requests for keys are equal, so they share one introduction.
+                let max_count =
+                    if kind == RequestKind::Keys { FIRST_UNRANKED_ATTEMPT } else { u32::MAX };
                 batches
-                    .entry((root.topic, kind, root.request_count))
+                    .entry((root.topic, kind, root.request_count.min(max_count)))
                     .or_default()
                     .push(root.condition.id);
             }

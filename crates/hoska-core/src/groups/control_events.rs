@@ -158,8 +158,9 @@ impl Transaction<'_> {
         if group.count_changes() != change_count {
             self.changed_groups.insert(topic);
             self.memory.groups_with_current_logs.remove(&topic);
-        } else if group.list_heads().len() > 1 {
-            // A key that is concurrent with a cutoff can be that of a message which it lists.
+        } else if group.list_heads().len() > 1 || self.memory.merge_schedule.is_first_wait(topic) {
+            // A key that is concurrent with a cutoff can be that of a message which it lists, and a
+            // review can wait for a merging key.
             self.changed_groups.insert(topic);
         }
         self.memory.groups.put(topic, group);

@@ -20,6 +20,8 @@ pub struct MergeSchedule {
 struct Timer {
     key_id: EventId,
     remaining: Duration,
+    /// Whether it has replaced a running one.
+    is_restarted: bool,
 }
 
 impl MergeSchedule {
@@ -30,11 +32,21 @@ impl MergeSchedule {
         if duty.turn == 0 {
             return true;
         }
+        let is_restarted = previous.is_some();
         let timer = previous.filter(|timer| duty.key_ids.contains(&timer.key_id)).or_else(|| {
-            Some(Timer { key_id: *duty.key_ids.first()?, remaining: TURN_DURATION * duty.turn })
+            Some(Timer {
+                key_id: *duty.key_ids.first()?,
+                remaining: TURN_DURATION * duty.turn,
+                is_restarted,
+            })
         });
         self.timers.extend(timer.map(|timer| (topic, timer)));
         self.timers.get(&topic).is_some_and(|timer| timer.remaining.is_zero())
+    }
+
+    /// Returns true while the first timer of `topic` runs. Continuous changes cannot prolong that.
+    pub fn is_first_wait(&self, topic: Topic) -> bool {
+        self.timers.get(&topic).is_some_and(|it| !it.is_restarted && !it.remaining.is_zero())
     }
 
     pub fn end_timer(&mut self, topic: Topic) {

@@ -121,7 +121,7 @@ impl Transaction<'_> {
         if has_changed.is_err() {
             self.record_displaced_log(log)?;
         }
-        if has_changed != Ok(false) {
+        if has_changed != Ok(false) && (log.has_exclusions() || merged.has_exclusions()) {
             self.memory.revocation_order.record_log_change(user);
         }
         if merged.adopt_sibling_keys(log) || has_changed == Ok(true) {

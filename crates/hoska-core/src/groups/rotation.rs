@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hoska_group::{
-    Group, KeyOptions, LocalDevice, Notice, RevocationInbox, RosterEntry, SyncProgress, UserId,
-    UserLog,
+    Group, KeyOptions, LocalDevice, MergeDuty, Notice, RevocationInbox, RosterEntry, SyncProgress,
+    UserId, UserLog,
 };
 use hoska_wire::{EventId, Topic};
 
@@ -112,16 +112,26 @@ impl Transaction<'_> {
 
     fn lacks_non_member_revocation(&self, group: &Group) -> Result<bool, Error> {
         let logs = self.list_revoking_logs(group.iter_granted_users())?;
-        let query = "SELECT count(*) FROM revoking_users WHERE user != ?";
-        let user_count =
-            self.gate.query_optional(query, [self.get_user_id()?.0], |row| row.get::<_, u32>(0))?;
-        let mut users = BTreeSet::from_iter(logs.iter().map(UserLog::user_id));
-        users.remove(&self.get_user_id()?);
-        let has_revoking_stranger = user_count.is_some_and(|count| count as usize > users.len());
         let is_key_current =
             self.memory.is_synced(group.id()) && self.memory.revocation_order.precedes_keys(group);
-        Ok((has_revoking_stranger && !is_key_current)
+        Ok((!is_key_current && self.has_revoking_stranger(group)?)
             || logs.iter().any(|log| group.lacks_former_revocation(log)))
+    }
+
+    /// Returns true if a stored log excludes a device of a user whom `group` has never granted. Most
+    /// logs exclude none: the lookup before an addition finds one for each user with two devices.
+    fn has_revoking_stranger(&self, group: &Group) -> Result<bool, Error> {
+        let known_users =
+            BTreeSet::from_iter(group.iter_granted_users().chain([self.get_user_id()?]));
+        let query = "SELECT user FROM revoking_users";
+        for user in self.gate.query_all(query, [], |row| row.get(0).map(UserId))? {
+            if !known_users.contains(&user)
+                && self.find_known_log(user)?.is_some_and(|log| log.has_exclusions())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns true if a send should wait as a draft, because the key that it needs is probably on
@@ -221,13 +231,20 @@ impl Transaction<'_> {
 
     /// Schedules the key that opens concurrent branches to each other's devices. Returns true if it is due.
     pub fn schedule_merge(&mut self, group: &Group) -> Result<bool, Error> {
-        let (topic, duty) = (group.id(), group.find_merge_duty(self.get_signer()?.as_local()));
+        let (topic, duty) = (group.id(), self.find_merge_duty(group)?);
+        let was_waiting = self.memory.merge_schedule.is_first_wait(topic);
         let is_due = self.memory.merge_schedule.update(topic, duty.as_ref());
-        if is_due {
+        let has_wait_ended = was_waiting && !self.memory.merge_schedule.is_first_wait(topic);
+        if is_due || (has_wait_ended && self.has_review(topic)?) {
             self.memory.groups_with_work.insert(topic);
         }
         duty.map_or(Ok(()), |_| self.require_rotation(topic))?;
         Ok(is_due)
+    }
+
+    fn find_merge_duty(&self, group: &Group) -> Result<Option<MergeDuty>, Error> {
+        let live_key = self.memory.find_live_key(group.id());
+        Ok(group.find_merge_duty(self.get_signer()?.as_local(), live_key))
     }
 
     /// Advances the merge timers by `elapsed`. A live connection can lag, so a device whose turn has come
@@ -236,9 +253,12 @@ impl Transaction<'_> {
         for topic in self.memory.merge_schedule.advance(elapsed) {
             if let Some(group) = self.find_group(topic)?
                 && self.is_live_in(topic)?
-                && self.schedule_merge(&group)?
             {
-                self.request_fresh_sync(topic);
+                if self.schedule_merge(&group)? {
+                    self.request_fresh_sync(topic);
+                } else if self.has_review(topic)? {
+                    self.memory.groups_with_work.insert(topic);
+                }
             }
         }
         Ok(())
@@ -286,7 +306,7 @@ impl Transaction<'_> {
         if self.delegate_log_delivery(topic)? {
             return Ok(());
         }
-        let duty = self.get_joined_group(topic)?.find_merge_duty(self.get_signer()?.as_local());
+        let duty = self.get_joined_group(topic).and_then(|group| self.find_merge_duty(&group))?;
         let is_merge_due = self.memory.merge_schedule.update(topic, duty.as_ref());
         if duty.is_some() && !is_merge_due {
             self.require_rotation(topic)?;

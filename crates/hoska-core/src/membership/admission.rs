@@ -49,6 +49,12 @@ impl Admission {
         admission
     }
 
+    /// Adds the contacts of `other` and the outcomes of their lookups.
+    pub(crate) fn append(&mut self, other: Self) {
+        self.contacts.extend(other.contacts);
+        self.lookups.extend(other.lookups);
+    }
+
     /// Returns the lookups that should precede the create or grant.
     pub fn to_precondition(&self) -> Precondition {
         Precondition::Lookups(self.contacts.iter().map(|(_, inbox)| inbox.clone()).collect())

@@ -4,6 +4,7 @@ use hoska_group::{
     AuthorError, GroupInfo, KeyOptions, RecoveryKey, Rejection, SyncProgress, UserLog, create_group,
 };
 
+use super::batches::ChangeKind;
 use super::queued_changes::QueuedChange;
 use crate::membership::admission::Admission;
 use crate::membership::reverted_removals::list_reverted_removals;
@@ -151,6 +152,13 @@ impl Transaction<'_> {
         if self.has_queued_leave(topic)? {
             return Err(Error::NotPermitted("this user's leave of the group is queued".into()));
         }
+        if self.memory.change_batches.has_changes(topic, ChangeKind::Removal) {
+            for user in admission.list_users() {
+                if self.is_removal_queued(topic, user)? {
+                    self.run_queued_removals(topic)?;
+                }
+            }
+        }
         let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
         let users = || admission.iter_logs().map(UserLog::user_id);
         let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());
@@ -182,8 +190,14 @@ impl Transaction<'_> {
         // A readmission need not wait for drafts, because it restores their interval anyway.
         let follows_drafts =
             has_joiner && !admission.is_readmission && self.has_unsealed_work(topic)?;
+        let joins_batch = timing == Timing::AfterSync
+            && has_joiner
+            && !admission.is_readmission
+            && self.is_batch_open(topic, ChangeKind::Addition)?;
         match self.find_sealing_blocker(topic, Subject::Grant(admission), timing)? {
-            Ok(permit) if !follows_drafts => return self.grant(&permit, admission, role),
+            Ok(permit) if !follows_drafts && !joins_batch => {
+                return self.grant(&permit, admission, role);
+            }
             Ok(_) => {}
             Err(blocker) if timing == Timing::AfterSync || follows_drafts || blocker.is_held => {
                 self.check_can_queue(topic, blocker)?;
@@ -204,6 +218,9 @@ impl Transaction<'_> {
                 inbox,
                 admission.lookups.get(&inbox.user_id()).copied(),
             )?;
+        }
+        if joins_batch {
+            self.join_batch(topic, ChangeKind::Addition);
         }
         let change = match admission.is_readmission {
             true => QueuedChange::Readmission { contacts, role },
@@ -272,6 +289,7 @@ impl Transaction<'_> {
         drop(group);
         self.check_restorable(topic, admission)?;
         self.submit_admission(authored, admission)?;
+        self.start_batch(topic, ChangeKind::Addition);
         for user in admission.iter_logs().map(UserLog::user_id) {
             self.cancel_queued_removal(topic, user)?;
             if role == hoska_group::Role::Admin {
@@ -301,7 +319,7 @@ impl Transaction<'_> {
     pub(crate) fn remove_member(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
         let is_granted = self.is_granted_in(topic, user)?;
         if is_granted {
-            self.seal_removal(topic, user)?;
+            self.seal_removal(topic, &[user])?;
         }
         match (is_granted, self.cancel_queued_grants(topic, user, false)?) {
             (true, _) => Ok(()),
@@ -310,13 +328,17 @@ impl Transaction<'_> {
         }
     }
 
-    pub(crate) fn seal_removal(&mut self, topic: GroupId, user: UserId) -> Result<(), Error> {
+    pub(crate) fn seal_removal(&mut self, topic: GroupId, users: &[UserId]) -> Result<(), Error> {
         self.rotate_before_membership_event(topic)?;
-        let name = self.get_member_name(topic, user)?;
-        self.author_events(topic, |group, local, rng| group.remove_unsynced(local, user, rng))?;
-        self.track_removal_binding(topic, user, &name)?;
+        let names = users.iter().map(|&user| self.get_member_name(topic, user));
+        let names: Vec<_> = names.collect::<Result<_, _>>()?;
+        self.author_events(topic, |group, local, rng| group.remove_users(local, users, rng))?;
+        for (&user, name) in users.iter().zip(names) {
+            self.track_removal_binding(topic, user, &name)?;
+            self.record_exclusion_time(topic, user)?;
+        }
         self.record_own_removal_for_recovery(topic)?;
-        self.record_exclusion_time(topic, user)?;
+        self.start_batch(topic, ChangeKind::Removal);
         self.start_local_review(topic)
     }
 

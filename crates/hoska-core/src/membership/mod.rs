@@ -2,6 +2,7 @@
 
 pub(crate) mod administration;
 pub(crate) mod admission;
+pub(crate) mod batches;
 pub(crate) mod binding;
 pub(crate) mod changes;
 pub(crate) mod decisions;

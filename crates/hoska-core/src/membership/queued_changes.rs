@@ -8,19 +8,23 @@ use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use const_format::formatcp;
-use hoska_group::{Contact, DeviceId, NoticeItem, Role, UserId};
+use hoska_group::{Contact, DeviceId, MAX_MEMBERS, NoticeItem, Role, UserId};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
+use super::batches::{ChangeKind, MAX_BATCH_USER_COUNT};
 use crate::Engine;
 use crate::membership::admission::Admission;
 use crate::outbox::operation_states::IS_QUEUED;
 use crate::outbox::permit::{SealPermit, Subject, Timing};
 use crate::outbox::restored_drafts::WAS_CANCELLED;
 use crate::transaction::Transaction;
-use hoska_base::model::SealingBlocker;
+use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_base::{Error, model};
 use hoska_store::decode;
+
+/// A batch takes no further grant once its contacts have this many bytes.
+const MAX_BATCH_LENGTH: usize = 64 << 10;
 
 /// A removal ends a concurrent grant, and sealing the grant later must not reverse that.
 const EXCLUDED_MEANWHILE: &str = "the user was removed or demoted while the addition was queued";
@@ -419,10 +423,12 @@ impl Transaction<'_> {
         Ok(self.prepare_queued_change(topic, &mut entry.change, timing)?.err())
     }
 
-    /// Seals or fails the group's first queued change, or returns what blocks it.
+    /// Seals or fails the group's first queued change, or returns what blocks it. A grant takes along the
+    /// following ones that precede the draft at `draft_position`.
     pub(crate) fn seal_first_change(
         &mut self,
         topic: Topic,
+        draft_position: i64,
         timing: Timing,
     ) -> Result<Option<SealingBlocker>, Error> {
         // The next change may follow further drafts.
@@ -435,9 +441,17 @@ impl Transaction<'_> {
         let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
         let new_name = group.has_rename_outside(None, &heads).then(|| group.get_name().to_owned());
         drop(group);
+        let mut positions = vec![position];
         let result = match self.prepare_queued_change(topic, &mut change, timing)? {
             Err(blocker) => return Ok(Some(blocker)),
-            Ok(ReadyChange::Grant(permit, admission, role)) => {
+            Ok(ReadyChange::Grant(permit, mut admission, role)) => {
+                positions.extend(self.extend_grant(
+                    topic,
+                    &mut admission,
+                    role,
+                    draft_position,
+                    timing,
+                )?);
                 self.grant(&permit, &admission, role)
             }
             Ok(ReadyChange::Rename(_, name)) if new_name.is_some_and(|it| it != name) => {
@@ -452,9 +466,51 @@ impl Transaction<'_> {
             Err(error) if error.is_refused_by_rules() => {
                 self.fail_change(position, &error.to_string())?
             }
-            result => result.and_then(|()| self.delete_queued_change(position))?,
+            Err(error) => return Err(error),
+            Ok(()) => positions.into_iter().try_for_each(|it| self.delete_queued_change(it))?,
         }
         Ok(None)
+    }
+
+    /// Adds to `admission`, which is the first queued change, the ready grants that follow it directly.
+    /// Returns their positions. It takes only users who are new to the group, so a refusal of the event
+    /// has no cause among them.
+    fn extend_grant(
+        &mut self,
+        topic: Topic,
+        admission: &mut Admission,
+        role: Role,
+        draft_position: i64,
+        timing: Timing,
+    ) -> Result<Vec<i64>, Error> {
+        let (group, mut positions) = (self.get_joined_group(topic)?, Vec::new());
+        let known_users = BTreeSet::from_iter(group.iter_granted_users());
+        let are_new =
+            |it: &Admission| it.list_users().iter().all(|user| !known_users.contains(user));
+        let room = MAX_MEMBERS.saturating_sub(group.get_current_view().members.len());
+        if role != Role::Member || !are_new(admission) {
+            return Ok(positions);
+        }
+        let entries = self.list_queued_changes(topic)?.into_iter().filter(|it| it.error.is_none());
+        let mut length = 0;
+        for mut entry in entries.skip(1).take_while(|it| it.after_operation < draft_position) {
+            length += codec::encode(&entry.change).len();
+            let Ok(ReadyChange::Grant(_, next, Role::Member)) =
+                self.prepare_queued_change(topic, &mut entry.change, timing)?
+            else {
+                break;
+            };
+            let user_count = admission.list_users().len() + next.list_users().len();
+            if !are_new(&next)
+                || user_count > room.min(MAX_BATCH_USER_COUNT)
+                || length > MAX_BATCH_LENGTH
+            {
+                break;
+            }
+            admission.append(next);
+            positions.push(entry.position);
+        }
+        Ok(positions)
     }
 
     fn find_first_change(&self, topic: Topic) -> Result<Option<QueueEntry>, Error> {
@@ -482,6 +538,11 @@ impl Transaction<'_> {
             admission.lookups.extend(self.find_lookup_outcome(topic, user)?.map(|it| (user, it)));
         }
         let verdict = self.find_sealing_blocker(topic, Subject::Grant(&admission), timing)?;
+        let is_addition = role == Role::Member && !is_readmission && timing == Timing::AfterSync;
+        if verdict.is_ok() && is_addition && self.is_batch_open(topic, ChangeKind::Addition)? {
+            self.join_batch(topic, ChangeKind::Addition);
+            return Ok(Err(SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new())));
+        }
         Ok(verdict.map(|permit| ReadyChange::Grant(permit, admission, role)))
     }
 

@@ -6,6 +6,7 @@
 use hoska_group::{DeviceKeys, NoticeItem, UserLog};
 use hoska_wire::{EventId, Topic};
 
+use super::batches::{MAX_BATCH_USER_COUNT, can_remove_in_batch};
 use super::queued_changes::QueuedChange;
 use crate::Engine;
 use crate::transaction::Transaction;
@@ -191,7 +192,7 @@ impl Transaction<'_> {
             drop(group);
             // Once a removal has ended the grant, a further one is a decision of its author.
             let is_removed = !self.was_removed_since(topic, user, &[EventId(head)])?
-                && self.try_remove_member(topic, user)?;
+                && self.try_remove_members(topic, &[user])?;
             if let Some(addition) = addition.filter(|_| is_removed) {
                 self.insert_change(topic, &addition, Some(REMOVED_BY_SIBLING))?;
             }
@@ -255,6 +256,15 @@ impl Transaction<'_> {
         }
         // An export seals the drafts, so it makes the removals that it can, and keeps the rows.
         let is_current = self.has_current_view(topic)?;
+        let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done
+                     AND user NOT IN (SELECT user FROM restored_removals)";
+        let mut users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
+        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        users.retain(|&user| can_remove_in_batch(&group, own_user, user));
+        drop(group);
+        for users in users.chunks(MAX_BATCH_USER_COUNT) {
+            self.run_removals(topic, users)?;
+        }
         let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done";
         for user in self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))? {
             if self.gate.has_row("SELECT 1 FROM restored_removals WHERE user = ?", [user.0])? {
@@ -262,15 +272,22 @@ impl Transaction<'_> {
                     self.cancel_queued_removal(topic, user)?;
                     self.fail_restored_removal(topic, user)?;
                 }
-            } else if self.try_remove_member(topic, user)? {
-                let replace = "REPLACE INTO queued_removals VALUES (?, ?, 1, 1)";
-                self.gate.execute(replace, (topic.0, user.0))?;
-            } else if is_current {
+            } else if !self.run_removals(topic, &[user])? && is_current {
                 self.cancel_queued_removal(topic, user)?;
             }
         }
         self.run_sibling_removals(topic, is_current)?;
         self.run_queued_demotions(topic, is_current)
+    }
+
+    /// Makes the queued removals of `users` in one event. Returns false if that is refused.
+    fn run_removals(&mut self, topic: Topic, users: &[UserId]) -> Result<bool, Error> {
+        let is_removed = self.try_remove_members(topic, users)?;
+        for user in users.iter().filter(|_| is_removed) {
+            let replace = "REPLACE INTO queued_removals VALUES (?, ?, 1, 1)";
+            self.gate.execute(replace, (topic.0, user.0))?;
+        }
+        Ok(is_removed)
     }
 
     /// Extends the removals to the groups that the synced inbox has shown.
@@ -334,15 +351,17 @@ impl Transaction<'_> {
         Ok(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?)
     }
 
-    /// Returns false if the group lacks `user`, or if this user may not remove it. The queued grants of
-    /// `user` are later calls, so they stay.
-    fn try_remove_member(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
-        if !self.is_granted_in(topic, user)? {
-            return Ok(false);
+    /// Returns false if the group lacks one of `users`, or if this user may not remove it. Their queued
+    /// grants are later calls, so they stay.
+    fn try_remove_members(&mut self, topic: Topic, users: &[UserId]) -> Result<bool, Error> {
+        for &user in users {
+            if !self.is_granted_in(topic, user)? {
+                return Ok(false);
+            }
         }
         self.fail_excluded_grants(topic)?;
-        let is_removed = is_accepted(self.seal_removal(topic, user))?;
-        self.rebase_queued_grants(topic, user)?;
+        let is_removed = is_accepted(self.seal_removal(topic, users))?;
+        users.iter().try_for_each(|&user| self.rebase_queued_grants(topic, user))?;
         Ok(is_removed)
     }
 }

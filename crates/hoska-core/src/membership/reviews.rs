@@ -9,6 +9,7 @@ use hoska_group::{
 use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 
+use super::batches::ChangeKind;
 use super::decisions::has_pending_decision;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
@@ -30,9 +31,9 @@ impl Transaction<'_> {
     /// Schedules the review of an exclusion that this device has just made.
     pub(crate) fn start_local_review(&mut self, topic: Topic) -> Result<(), Error> {
         // A series of exclusions would restart the round that the outbox and queued uploads wait for.
-        let synced_topics = &self.memory.synced_topics;
-        let is_deferred = synced_topics.contains(&self.memory.get_inbox())
-            && !synced_topics.contains(&topic)
+        let is_deferred = self.memory.is_connected()
+            && (!self.memory.synced_topics.contains(&topic)
+                || self.memory.change_batches.has_changes(topic, ChangeKind::Removal))
             && !self.memory.changes.stale_topics.contains(&topic)
             && (self.has_outbox_entries(topic)?
                 || self
@@ -116,7 +117,9 @@ impl Transaction<'_> {
         if progress > SyncProgress::FilesOnly && self.awaits_keys(topic, attempt_count)? {
             return self.postpone_review(topic);
         }
-        if progress > SyncProgress::FilesOnly && self.look_up_dropped_users(topic)? {
+        if progress > SyncProgress::FilesOnly
+            && (self.look_up_dropped_users(topic)? || self.awaits_merging_key(topic)?)
+        {
             return Ok(());
         }
         // A held reply is no last seen message until its parent is fetched, so a cutoff would mark it.
@@ -282,6 +285,18 @@ impl Transaction<'_> {
             Some(log) => !group.is_live_with_log(author, &log),
             None => !group.is_live(author),
         })
+    }
+
+    /// Returns true if the due cutoffs can be under the key of another device whose turn it is to merge.
+    /// A ratification does not wait, because drafts wait for it.
+    fn awaits_merging_key(&mut self, topic: Topic) -> Result<bool, Error> {
+        if !self.memory.merge_schedule.is_first_wait(topic) {
+            return Ok(false);
+        }
+        let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        Ok(self.memory.find_live_key(topic).is_some_and(|id| group.is_concurrent_change(id))
+            && group.list_decisions(user, SyncProgress::Control, &[]).is_empty()
+            && !group.is_successor(user))
     }
 
     /// Returns whether a review that was postponed `attempt_count` times waits for missing keys.

@@ -54,6 +54,13 @@ impl Transaction<'_> {
         for (key_id, secret) in &secrets {
             self.add_verified_secret(*key_id, secret)?;
             self.memory.revocation_order.record_own_key(topic, *key_id);
+            match self.memory.is_connected() && !needs_sync {
+                true => self
+                    .memory
+                    .live_keys
+                    .insert(topic, (*key_id, self.memory.sync_clock.get_time())),
+                false => self.memory.live_keys.remove(&topic),
+            };
             for envelope in events.iter().filter(|envelope| envelope.id() == *key_id) {
                 let event = ControlEvent::open(envelope, &secret.derive_control_key());
                 self.add_held_keys(topic, &event.map_err(AuthorError::from)?)?;

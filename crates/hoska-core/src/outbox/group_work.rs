@@ -8,6 +8,7 @@ use hoska_wire::{Topic, codec};
 
 use super::permit::{Subject, Timing};
 use super::sealing::Sealer;
+use crate::membership::batches::ChangeKind;
 use crate::membership::queued_changes::QueuedChange;
 use crate::outbox::operation_states::{FAILED, IS_QUEUED};
 use crate::transaction::Transaction;
@@ -62,7 +63,9 @@ impl Transaction<'_> {
             self.release_admissions(topic)?;
         }
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
-        self.run_queued_removals(topic)?;
+        if timing == Timing::Immediate || !self.awaits_batch(topic, ChangeKind::Removal)? {
+            self.run_queued_removals(topic)?;
+        }
         // An exclusion requests a round. Without that wait, its review would decide as for an export.
         if has_relays && self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
             return Ok(());
@@ -119,6 +122,7 @@ impl Transaction<'_> {
             BlockerKind::Unsynced if !blocker.is_held && !self.has_current_round(topic)? => {
                 return Ok(true);
             }
+            BlockerKind::Unsynced if self.memory.change_batches.has_any_changes(topic) => {}
             BlockerKind::Unsynced => self.limit_work_delay(HELD_POLL_INTERVAL),
             BlockerKind::UndecidedExclusion => {
                 // After the timeout, this device's own review resumes the work.
@@ -225,6 +229,11 @@ impl Transaction<'_> {
         Ok(is_empty)
     }
 
+    pub(crate) fn has_queued_drafts(&self, topic: Topic) -> Result<bool, Error> {
+        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
+        Ok(self.gate.has_row(query, [topic.0])?)
+    }
+
     pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
         let query = formatcp!(
             "SELECT 1 FROM operations WHERE topic = ?1 AND {IS_QUEUED}
@@ -272,7 +281,7 @@ impl Transaction<'_> {
                 self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
             let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
             if change_position.is_some_and(|position| position < next_position) {
-                let blocker = self.seal_first_change(topic, timing)?;
+                let blocker = self.seal_first_change(topic, next_position, timing)?;
                 if blocker.is_none() {
                     self.announce_unchecked_grants(topic)?;
                     self.update_invitee_inboxes(topic)?;

@@ -28,7 +28,7 @@ use hoska_base::Error;
 use hoska_base::model::{
     DeviceId, EventId, GroupId, LeaveOptions, NewGroup, Role, Sequence, UserId,
 };
-use hoska_core::{Command, Engine, Reply};
+use hoska_core::{Command, Engine, MAX_BATCH_DELAY, Reply};
 use hoska_sync::store::LookupOutcomes;
 use hoska_sync::{Connectivity, Precondition};
 
@@ -203,7 +203,9 @@ impl Device {
             self.call(move |engine| engine.prepare_addition(group_id, &contacts)).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
         self.wait_for_group(group_id).await?;
-        self.call_synced(move |engine| engine.admit_members(group_id, &admission, role)).await
+        self.call_synced(move |engine| engine.admit_members(group_id, &admission, role)).await?;
+        let is_sealed = move |engine: &mut Engine| Ok(!engine.has_batched_additions(group_id));
+        self.poll_condition(MAX_BATCH_DELAY, is_sealed).await.map(drop)
     }
 
     /// Like [`Engine::readmit_users`], after a lookup of the users' revocations.
@@ -254,8 +256,15 @@ impl Device {
     }
 
     /// Runs [`Engine::remove_member`] with [`Self::exclude`]. Use [`Self::leave_group`] for the own user.
+    /// Overlapping calls share events and keys; see [`Engine::remove_in_batch`].
     pub async fn remove_member(&self, group_id: GroupId, user_id: UserId) -> Result<(), Error> {
-        self.exclude(move |engine| engine.remove_member(group_id, user_id, None)).await
+        if self.call(move |engine| engine.remove_in_batch(group_id, user_id)).await? {
+            let is_sealed =
+                move |engine: &mut Engine| Ok(!engine.is_removal_queued(group_id, user_id)?);
+            self.poll_condition(MAX_BATCH_DELAY, is_sealed).await?;
+            self.call(move |engine| engine.finish_batched_removal(group_id, user_id)).await?;
+        }
+        self.wait_for_precondition(Precondition::CatchUp).await.map(drop)
     }
 
     /// Like [`Engine::remove_user`]. The result includes the groups that the catch-up has revealed.

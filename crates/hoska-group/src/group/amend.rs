@@ -64,13 +64,23 @@ impl Group {
         user: UserId,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Authored, AuthorError> {
+        self.remove_users(local, &[user], rng)
+    }
+
+    /// Like [`Self::remove_unsynced`], for several users in one event, which each of them can open.
+    pub fn remove_users(
+        &self,
+        local: LocalDevice,
+        users: &[UserId],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Authored, AuthorError> {
         let mut transaction = Transaction::new(self.clone(), local, rng);
         // The frontier can lack a void grant.
-        let grant = self.find_dropped_user(user).map(|dropped| dropped.grant);
-        let key_id = transaction.prepare_membership_key(grant.as_slice())?;
-        transaction.append_under(key_id, |authority| {
-            build_amendment(authority, &[Amendment::Remove { user }])
-        })?;
+        let dropped_users = users.iter().filter_map(|&user| self.find_dropped_user(user));
+        let grants = Vec::from_iter(dropped_users.map(|dropped| dropped.grant));
+        let key_id = transaction.prepare_membership_key(&grants)?;
+        let items = Vec::from_iter(users.iter().map(|&user| Amendment::Remove { user }));
+        transaction.append_under(key_id, |authority| build_amendment(authority, &items))?;
         transaction.rotate_and_finish(&Vec::from_iter(self.get_current_view().iter_roster()))
     }
 

@@ -65,11 +65,21 @@ impl Group {
 
     /// Returns when `local` should author a key that follows all branches: if the last key of a branch
     /// that needs one is its own, or if that is urgent.
-    pub fn find_merge_duty(&self, local: LocalDevice) -> Option<MergeDuty> {
+    ///
+    /// `live_key` is its last key, if it has just uploaded that. The authors of concurrent changes are then
+    /// connected and all need a common key, so only that of the deepest one makes it at once.
+    pub fn find_merge_duty(
+        &self,
+        local: LocalDevice,
+        live_key: Option<EventId>,
+    ) -> Option<MergeDuty> {
         let (frontier, own) = (self.get_frontier(), local.to_author());
         let is_own = |&key: &NodeIndex| *self.dag[key].author == own;
         let mut keys = frontier.unmerged_keys.iter();
-        keys.find(|key| key.is_urgent || is_own(&key.index))?;
+        let live_key = live_key.filter(|&id| self.is_concurrent_change(id));
+        if live_key.is_none() {
+            keys.find(|key| key.is_urgent || is_own(&key.index))?;
+        }
         let sort_keys = |mut keys: Vec<NodeIndex>| {
             keys.sort_by_key(|&key| (self.dag[key].epoch, self.dag[key].id));
             keys
@@ -80,13 +90,28 @@ impl Group {
             Some(rank) => rank,
             None => last_keys.len() + self.get_current_view().find_index(own).unwrap_or(0),
         };
-        let is_first_merge = last_keys.len() > 1
-            && last_keys.iter().any(|key| is_own(key) && self.ends_authors_change(*key));
-        let key_ids = sort_keys(frontier.unmerged_keys.iter().map(|key| key.index).collect());
+        let mut change_keys = last_keys.iter().rev().filter(|&&key| self.ends_authors_change(key));
+        let is_first_merge = match live_key {
+            Some(_) => change_keys.next().is_some_and(is_own),
+            None => last_keys.len() > 1 && change_keys.any(is_own),
+        };
+        let unmerged_keys = frontier.unmerged_keys.iter().map(|key| key.index);
+        let key_ids =
+            sort_keys(unmerged_keys.chain(live_key.and_then(|id| self.dag.find_key(id))).collect());
         Some(MergeDuty {
             turn: if is_first_merge { 0 } else { 1 + (rank + 1).ilog2() },
             key_ids: key_ids.into_iter().map(|key| self.dag[key].id).collect(),
         })
+    }
+
+    /// Returns true if `key_id` is the last key of a branch and follows its author's change, and no key
+    /// has the changes of all branches.
+    pub fn is_concurrent_change(&self, key_id: EventId) -> bool {
+        let last_keys = self.dag.list_maximal_keys(&self.get_frontier().heads);
+        let key = self.dag.find_key(key_id).filter(|key| last_keys.contains(key));
+        last_keys.len() > 1
+            && key.is_some_and(|key| self.ends_authors_change(key))
+            && self.find_complete_key().is_none()
     }
 
     /// Returns true if the author of `key` has made a change, and only unbranched events since. Only

@@ -37,6 +37,7 @@ pub use inbox::GroupInbox;
 pub use membership_gaps::MembershipGap;
 pub use merging::MergeDuty;
 pub use send::{KeySelection, KeyUsage, MAX_MESSAGES_PER_KEY};
+pub use sharing::FIRST_UNRANKED_ATTEMPT;
 pub use transaction::KeyOptions;
 pub use unopened::{UnopenedEvent, UnopenedVerdict};
 

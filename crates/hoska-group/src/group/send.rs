@@ -141,9 +141,11 @@ impl Group {
     /// Returns a key that follows every change of the frontier but cutoffs. The same state is not
     /// enough: a user who was added and removed since the key has learned its control key.
     pub(super) fn find_membership_key(&self, local: LocalDevice) -> Option<&Node> {
-        if self.lacks_log_entries(local.log) {
-            return None;
-        }
+        self.find_complete_key().filter(|_| !self.lacks_log_entries(local.log))
+    }
+
+    /// Like [`Self::find_membership_key`], for a device whose log the group has.
+    pub(super) fn find_complete_key(&self) -> Option<&Node> {
         let frontier = self.get_frontier();
         let changes = self.dag.merge_changes(&frontier.heads);
         let mut keys = frontier.keys.iter().map(|key| &self.dag[key.index]);

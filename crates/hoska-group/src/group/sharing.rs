@@ -10,7 +10,7 @@ use crate::notice::{MAX_SHARED_KEYS, Notice, RemovalReport, SharedKey};
 use crate::request::Request;
 
 /// From this attempt on every device answers, so a holder that connects late is asked at once.
-const FIRST_UNRANKED_ATTEMPT: u32 = 12;
+pub const FIRST_UNRANKED_ATTEMPT: u32 = 12;
 
 impl Group {
     /// Returns true if `holder` should handle this attempt of `request`. A requester that is not live gets

@@ -88,6 +88,10 @@ impl Client {
                 if self.subscriptions.has_imports(topic) {
                     self.publisher.imported_topics.insert(topic);
                 }
+                if ids.is_none() && self.subscriptions.is_forwarded(topic) {
+                    self.publisher.queue_forwarded_epoch(topic, class, epoch);
+                    return Ok(());
+                }
                 let relay = Some(path.relay);
                 let repair =
                     Repair { ids, includes_orphans: !self.history.has_outage(topic), relay };

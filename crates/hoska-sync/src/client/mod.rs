@@ -21,8 +21,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::gateway::Gateway;
+use self::requests::RequestAccount;
 use self::sealing::Outage;
 use crate::arrivals::RefusedDownloads;
+use crate::background::BackgroundShare;
 use crate::backoff::{Backoff, RecentCount};
 use crate::binding::Bindings;
 use crate::confirmations::Confirmations;
@@ -105,6 +107,7 @@ pub struct Client {
     /// Connected time that the store has not been told of.
     unreported_time: Duration,
     request_time: Option<Time>,
+    request_share: BackgroundShare<RequestAccount>,
     store_retry_time: Option<Time>,
     storage_full_count: RecentCount,
     refused_downloads: RefusedDownloads,
@@ -148,6 +151,7 @@ impl Client {
             has_new_interests: true,
             unreported_time: Duration::ZERO,
             request_time: None,
+            request_share: BackgroundShare::default(),
             store_retry_time: None,
             storage_full_count: RecentCount::new(2 * STORAGE_FULL_BACKOFF.max),
             refused_downloads: RefusedDownloads::default(),

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use hoska_group::RequestKind;
 use hoska_wire::frame::DeviceFrame;
-use hoska_wire::{Class, EventId, Topic};
+use hoska_wire::{Class, EventId, ShortId, Topic};
 use rand::RngExt;
 
 use super::Client;
-use crate::reconciler::SYNCED_CLASSES;
+use crate::reconciler::{Reconciler, SYNCED_CLASSES};
 use crate::store::{Request, SyncStore};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -20,6 +20,21 @@ const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_UNREPORTED_TIME: Duration = Duration::from_mins(5);
 /// The most by which a new delay is shortened. It also bounds the commits that prevent more.
 const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
+
+/// The bytes of a query apart from its IDs, and the paths on which a fetch of orphans is repeated.
+const QUERY_LENGTH: usize = 100;
+const FETCH_PATH_COUNT: usize = 4;
+
+/// What pays for a request. The store repeats one that has no credit. The fetches of the device's own
+/// groups need none: they involve no other member, and their priority falls with the second attempt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RequestAccount {
+    /// Those of all groups that the device only forwards.
+    ForwardedFetches,
+    /// Those of one group, apart from its requests for keys.
+    EventBroadcasts(Topic),
+    KeyBroadcasts(Topic),
+}
 
 impl Client {
     pub(super) fn request_missing(
@@ -69,6 +84,7 @@ impl Client {
 
     fn poll_requests(&mut self, store: &mut impl SyncStore, now: Time) -> Result<(), Error> {
         let mut topics_lacking_keys = BTreeSet::new();
+        self.request_share.advance(self.publisher.get_uplink_rate(), now);
         for request in store.poll_requests(self.unreported_time)? {
             topics_lacking_keys.extend(find_repeated_key_request(&request));
             if !self.is_premature(&request)
@@ -121,14 +137,31 @@ impl Client {
 
     fn send_request(&mut self, request: Request, now: Time) {
         match request {
-            Request::Fetch { topic, mut ids, attempt } => {
+            Request::Fetch { topic, mut ids, mut attempt } => {
+                if self.subscriptions.is_forwarded(topic) {
+                    let length =
+                        FETCH_PATH_COUNT * (QUERY_LENGTH + ids.len() * size_of::<ShortId>());
+                    if !self.request_share.try_charge(RequestAccount::ForwardedFetches, length) {
+                        return;
+                    }
+                    attempt = attempt.max(Reconciler::FIRST_REPEATED_ATTEMPT);
+                }
                 ids.retain(|id| self.refused_downloads.admit_request(id.to_short()));
                 let ids = ids.iter().map(EventId::to_short).collect();
                 let wrap_hint = self.subscriptions.get_wrap_hint(topic);
                 self.reconciler.fetch_missing(topic, wrap_hint, ids, attempt);
             }
-            // Neither the edge nor the standby can withhold every attempt. Listeners hear other relays.
+            // Members answer no device that is outside their group.
+            Request::Broadcast { topic, .. } if self.subscriptions.is_forwarded(topic) => {}
             Request::Broadcast { topic, payload } => {
+                let account = match hoska_group::Request::decode(&payload).map(|it| it.kind) {
+                    Ok(RequestKind::Keys) => RequestAccount::KeyBroadcasts(topic),
+                    _ => RequestAccount::EventBroadcasts(topic),
+                };
+                if !self.request_share.try_charge(account, payload.len()) {
+                    return;
+                }
+                // Neither the edge nor the standby can withhold every attempt. Listeners hear other relays.
                 let standby = self.links.standby().filter(|id| self.is_responsive(*id, now));
                 let first = standby.filter(|_| self.rng.random()).or(self.links.edge());
                 let frame = DeviceFrame::Broadcast { topic, payload };

@@ -8,7 +8,7 @@ use crate::confirmations::get_fallback_timeout;
 use crate::link::MAX_ROUND_TRIP;
 use crate::reconciler::SYNCED_CLASSES;
 use crate::session::Session;
-use crate::store::SyncStore;
+use crate::store::{MAX_SYNC_AGE, SyncStore, TopicMode};
 use crate::subscriptions::InterestChange;
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
@@ -92,6 +92,12 @@ impl Client {
                     self.confirmations.reset_messages(store, old.topic);
                 }
                 Some(_) => {}
+            }
+            if old.mode == TopicMode::Subscribed
+                && new.as_ref().is_some_and(|it| it.mode == TopicMode::Archived)
+            {
+                // Members whose evidence precedes the device's removal can seal for it this much longer.
+                self.reconciler.schedule_comparison(old.topic, now + MAX_SYNC_AGE);
             }
             if !self.subscriptions.is_subscribed(old.topic) {
                 self.confirmations.reset_topic(store, old.topic);

@@ -1,28 +1,37 @@
 //! Paces the uploads of imported events that are still held.
 //!
-//! Relays may have the dependencies that the device lacks, so these events are offered at full
-//! speed for as long as relays accept them. Refused bytes postpone the rest of their topic. One
-//! refused event per absent dependency is offered regularly, as a probe for that dependency.
+//! Relays may have the dependencies that the device lacks, so an epoch is offered at full speed for as
+//! long as relays accept it. What they refuse is offered again within a [`BackgroundShare`], one event at
+//! a time. One refused event per absent dependency is offered regularly, as a probe for that dependency.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeBounds;
 use std::time::Duration;
 
-use hoska_wire::{Class, Envelope, EventId, Topic};
+use hoska_base::Error;
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 
 use super::batch::UploadPriority;
 use super::repair::{Bucket, get_load_count};
 use crate::Time;
+use crate::background::BackgroundShare;
+use crate::store::SyncStore;
 
-const REFUSED_BYTES_PER_SECOND: u32 = 16 << 10;
-/// The refused bytes of this duration postpone nothing.
-const BURST_DURATION: Duration = Duration::from_secs(16);
+/// What a single event is charged when it is offered. A refusal charges any further bytes.
+const OFFER_LENGTH: usize = 512;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// The limit for the probes of all topics. More of them lengthen the interval.
-const PROBE_BYTES_PER_SECOND: u32 = 1 << 10;
 const MAX_PROBES_PER_TOPIC: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    /// The first offers of epochs, in topics of which relays have refused others.
+    Trials,
+    /// Refused bytes, and the further offers of their epochs.
+    Retries,
+    Probes,
+}
 
 #[derive(Default)]
 pub(super) struct HeldImports {
@@ -30,11 +39,12 @@ pub(super) struct HeldImports {
     topics: BTreeMap<Topic, TopicState>,
     /// Buckets take turns, so that one of orphans does not delay the others for long.
     last_buckets: BTreeMap<UploadPriority, Bucket>,
-    now: Time,
-    /// Set while every queue is postponed.
+    share: BackgroundShare<Account>,
+    /// Set while every queue waits for credit.
     resume_time: Option<Time>,
     probe_time: Option<Time>,
-    due_probes: Vec<(Topic, EventId)>,
+    due_probes: VecDeque<(Topic, EventId)>,
+    now: Time,
 }
 
 #[derive(Default)]
@@ -42,30 +52,24 @@ struct Queue {
     ids: BTreeSet<EventId>,
     /// Each round adds the refused IDs again, which must not starve the higher ones.
     last_id: Option<EventId>,
+    /// How often the store's IDs of the bucket are still read to their end, from `last_id` on. Millions
+    /// of orphans would not fit into `ids`.
+    pass_count: u8,
+    /// Whether those passes cover every event that has been imported.
+    is_listed: bool,
+    /// Whether a relay has signed for one of its events since the last refusal.
+    is_accepted: bool,
 }
 
 #[derive(Default)]
 struct TopicState {
-    /// When the bytes that were refused so far are within the rate.
-    rate_time: Time,
-    /// Likewise, without `old_refused_buckets`. It paces the other buckets, so a new import does not
-    /// wait for earlier orphans, and frequent imports do not upload those any faster.
-    new_rate_time: Time,
-    /// The buckets that were first refused before the last import, and those refused since.
-    old_refused_buckets: BTreeSet<Bucket>,
-    new_refused_buckets: BTreeSet<Bucket>,
-    /// The buckets whose queue has received all their events since the last import.
-    listed_buckets: BTreeSet<Bucket>,
+    refused_buckets: BTreeSet<Bucket>,
+    /// Whether a refusal, or the one free trial among other orphans, has followed the last import and the
+    /// last receipt.
+    is_doubtful: bool,
     /// The length and ID of the shortest refused dependent of each absent event.
     probes: BTreeMap<EventId, (usize, EventId)>,
     sent_probes: Vec<EventId>,
-}
-
-impl TopicState {
-    fn get_resume_time(&self, bucket: &Bucket) -> Time {
-        let is_old = self.old_refused_buckets.contains(bucket);
-        (if is_old { self.rate_time } else { self.new_rate_time }).saturating_sub(BURST_DURATION)
-    }
 }
 
 impl HeldImports {
@@ -74,34 +78,48 @@ impl HeldImports {
         self.resume_time = None;
     }
 
-    /// Records whether all events of `bucket` are being inserted.
-    pub fn set_listed(&mut self, bucket @ (_, topic, _): Bucket, is_listed: bool) {
-        if is_listed {
-            self.topics.entry(topic).or_default().listed_buckets.insert(bucket);
-        } else if let Some(state) = self.topics.get_mut(&topic) {
-            state.listed_buckets.remove(&bucket);
+    /// Queues all events of `bucket`, unless a pass over them is in progress.
+    pub fn insert_all(&mut self, bucket: Bucket) {
+        let queue = self.queues.entry(bucket).or_default();
+        if !mem::replace(&mut queue.is_listed, true) {
+            queue.pass_count = 1 + u8::from(queue.last_id.is_some());
+            self.resume_time = None;
         }
     }
 
     /// Returns whether a pass over all events of `bucket` is in progress.
-    pub fn is_listed(&self, bucket @ (_, topic, _): Bucket) -> bool {
-        self.topics.get(&topic).is_some_and(|state| state.listed_buckets.contains(&bucket))
+    pub fn is_listed(&self, bucket: Bucket) -> bool {
+        self.queues.get(&bucket).is_some_and(|queue| queue.is_listed)
     }
 
     pub fn record_import(&mut self, topic: Topic) {
-        let Some(state) = self.topics.get_mut(&topic) else { return };
-        state.old_refused_buckets.append(&mut state.new_refused_buckets);
-        state.listed_buckets.clear();
-        (state.new_rate_time, self.resume_time) = (Time::ZERO, None);
+        for class in Class::ALL {
+            let queues = self.queues.range_mut((class, topic, 0)..=(class, topic, Epoch::MAX));
+            queues.for_each(|(_, queue)| queue.is_listed = false);
+        }
+        self.topics.entry(topic).and_modify(|state| state.is_doubtful = false);
+        self.resume_time = None;
     }
 
     pub fn record_refusal(&mut self, bucket @ (_, topic, _): Bucket, length: usize) {
-        let duration = Duration::from_secs(length as u64) / REFUSED_BYTES_PER_SECOND;
+        self.share.charge(Account::Retries, length.saturating_sub(OFFER_LENGTH));
         let state = self.topics.entry(topic).or_default();
-        state.rate_time = state.rate_time.max(self.now) + duration;
-        if !state.old_refused_buckets.contains(&bucket) {
-            state.new_refused_buckets.insert(bucket);
-            state.new_rate_time = state.new_rate_time.max(self.now) + duration;
+        // Earlier orphans say nothing about a new import.
+        state.is_doubtful |= state.refused_buckets.insert(bucket);
+        self.queues.entry(bucket).and_modify(|queue| queue.is_accepted = false);
+    }
+
+    /// Records that a relay has signed for `envelopes`, so the other events of their epochs follow at once.
+    pub fn record_receipt(&mut self, envelopes: &[Envelope]) {
+        for envelope in envelopes {
+            let bucket = (envelope.header().class, envelope.topic(), envelope.header().epoch);
+            if let Some(queue) = self.queues.get_mut(&bucket) {
+                (queue.is_accepted, self.resume_time) = (true, None);
+            }
+            if let Some(state) = self.topics.get_mut(&envelope.topic()) {
+                state.refused_buckets.remove(&bucket);
+                (state.is_doubtful, self.resume_time) = (false, None);
+            }
         }
     }
 
@@ -116,7 +134,7 @@ impl HeldImports {
         self.probe_time.get_or_insert(self.now + MIN_PROBE_INTERVAL);
     }
 
-    /// Ends the postponement of `topic` and returns true if the saved `envelopes` include a probe.
+    /// Forgets the refusals of `topic` and returns true if the saved `envelopes` include a probe.
     pub fn record_saved(&mut self, topic: Topic, envelopes: &[Envelope]) -> bool {
         let has_probe = self.topics.get(&topic).is_some_and(|state| {
             let mut ids = state.probes.values().map(|(_, id)| id).chain(&state.sent_probes);
@@ -129,66 +147,83 @@ impl HeldImports {
         has_probe
     }
 
-    pub fn advance(&mut self, now: Time) {
+    /// `uplink_rate` is in bytes per second.
+    pub fn advance(&mut self, uplink_rate: f64, now: Time) {
         self.now = now;
+        self.share.advance(uplink_rate, now);
         self.resume_time.take_if(|time| *time <= now);
-        if self.probe_time.take_if(|time| *time <= now).is_none() {
+        if !self.due_probes.is_empty() || self.probe_time.take_if(|time| *time <= now).is_none() {
             return;
         }
         // A probe that is refused is added again.
-        let mut total_length = 0;
         for (&topic, state) in self.topics.iter_mut().filter(|(_, it)| !it.probes.is_empty()) {
-            state.sent_probes.clear();
-            for (length, id) in mem::take(&mut state.probes).into_values() {
-                total_length += length as u64;
-                state.sent_probes.push(id);
-                self.due_probes.push((topic, id));
-            }
+            state.sent_probes =
+                mem::take(&mut state.probes).into_values().map(|(_, id)| id).collect();
+            self.due_probes.extend(state.sent_probes.iter().map(|&id| (topic, id)));
         }
-        let interval = Duration::from_secs(total_length) / PROBE_BYTES_PER_SECOND;
-        self.probe_time = (total_length > 0).then(|| now + interval.max(MIN_PROBE_INTERVAL));
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.resume_time.into_iter().chain(self.probe_time).min()
+        let probe_time = match self.due_probes.is_empty() {
+            true => self.probe_time,
+            false => self.share.find_credit_time(),
+        };
+        self.resume_time.into_iter().chain(probe_time).min()
     }
 
-    /// Removes a due probe, or else the next IDs of the next bucket of `priority` that is not
-    /// postponed.
-    pub fn take_ids(&mut self, priority: UploadPriority) -> Option<(Topic, Vec<EventId>)> {
+    /// Removes a due probe, or else the next IDs of the next bucket of `priority` that has credit.
+    pub fn take_ids(
+        &mut self,
+        store: &mut impl SyncStore,
+        priority: UploadPriority,
+    ) -> Result<Option<(Topic, Vec<EventId>)>, Error> {
         if priority == UploadPriority::Repair
-            && let Some((topic, id)) = self.due_probes.pop()
+            && !self.due_probes.is_empty()
+            && self.share.try_charge(Account::Probes, OFFER_LENGTH)
         {
-            return Some((topic, vec![id]));
+            return Ok(self.due_probes.pop_front().map(|(topic, id)| (topic, vec![id])));
         }
-        let bucket @ (class, topic, _) = self.select_bucket(priority)?;
+        let Some(bucket @ (class, topic, _)) = self.select_bucket(priority) else {
+            return Ok(None);
+        };
         self.last_buckets.insert(priority, bucket);
-        let Queue { ids, last_id } = self.queues.get_mut(&bucket)?;
-        let start = last_id.filter(|id| Some(id) < ids.last()).map_or(Unbounded, Excluded);
-        let later_ids = ids.extract_if((start, Unbounded), |_| true);
-        let taken_ids: Vec<_> = later_ids.take(get_load_count(class)).collect();
-        *last_id = taken_ids.last().copied();
-        if ids.is_empty() {
+        let account = self.find_account(&bucket);
+        let Some(queue) = self.queues.get_mut(&bucket) else { return Ok(None) };
+        // A whole page keeps the order of its dependencies, and is wasted if they are orphans.
+        let is_promising =
+            queue.is_accepted || (account.is_none() && self.share.has_credit(&Account::Retries));
+        let ids =
+            queue.take_ids(store, bucket, if is_promising { get_load_count(class) } else { 1 })?;
+        if queue.ids.is_empty() && queue.pass_count == 0 {
             self.queues.remove(&bucket);
-            self.set_listed(bucket, false);
         }
-        Some((topic, taken_ids))
+        account.into_iter().for_each(|account| self.share.charge(account, OFFER_LENGTH));
+        if account.is_none() && !is_promising {
+            self.topics.entry(topic).or_default().is_doubtful = true;
+        }
+        Ok(Some((topic, ids)))
+    }
+
+    /// Returns the account that pays for the next offer of `bucket`, unless that is free.
+    fn find_account(&self, bucket @ (_, topic, _): &Bucket) -> Option<Account> {
+        let state = self.topics.get(topic)?;
+        if state.refused_buckets.contains(bucket) {
+            return Some(Account::Retries);
+        }
+        let is_accepted = self.queues.get(bucket).is_some_and(|queue| queue.is_accepted);
+        (state.is_doubtful && !is_accepted).then_some(Account::Trials)
     }
 
     fn select_bucket(&mut self, priority: UploadPriority) -> Option<Bucket> {
         if self.resume_time.is_some() {
             return None;
         }
-        let get_resume_time = |bucket @ (_, topic, _): &Bucket| {
-            self.topics.get(topic).map_or(Time::ZERO, |state| state.get_resume_time(bucket))
-        };
+        let has_credit =
+            |bucket: &Bucket| self.find_account(bucket).is_none_or(|it| self.share.has_credit(&it));
         // Orphans must not delay the device's own messages.
-        let is_eligible = |bucket: &Bucket| {
-            priority != UploadPriority::UrgentImport
-                || self.topics.get(&bucket.1).is_none_or(|state| {
-                    state.new_refused_buckets.is_empty()
-                        && !state.old_refused_buckets.contains(bucket)
-                })
+        let is_eligible = |bucket: &Bucket| match priority {
+            UploadPriority::UrgentImport => self.find_account(bucket).is_none(),
+            _ => has_credit(bucket),
         };
         let range = priority.get_repair_buckets()?;
         let start = self.last_buckets.get(&priority).map_or(range.start_bound(), Excluded);
@@ -200,11 +235,38 @@ impl HeldImports {
             .into_iter()
             .flatten()
             .chain(buckets);
-        let bucket =
-            buckets.find(|bucket| get_resume_time(bucket) <= self.now && is_eligible(bucket));
-        if bucket.is_none() && self.queues.keys().all(|bucket| get_resume_time(bucket) > self.now) {
-            self.resume_time = self.queues.keys().map(get_resume_time).min();
+        let bucket = buckets.find(is_eligible);
+        if bucket.is_none() && !self.queues.is_empty() && !self.queues.keys().any(has_credit) {
+            self.resume_time = self.share.find_credit_time();
         }
         bucket
+    }
+}
+
+impl Queue {
+    /// Removes up to `max_count` IDs after the last ones, and returns those that can be uploaded.
+    fn take_ids(
+        &mut self,
+        store: &mut impl SyncStore,
+        bucket: Bucket,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error> {
+        if self.pass_count == 0 {
+            let start =
+                self.last_id.filter(|id| Some(id) < self.ids.last()).map_or(Unbounded, Excluded);
+            let ids =
+                Vec::from_iter(self.ids.extract_if((start, Unbounded), |_| true).take(max_count));
+            self.last_id = ids.last().copied();
+            return Ok(ids);
+        }
+        let (class, topic, epoch) = bucket;
+        let ids = store.list_id_page((topic, class, epoch), self.last_id, max_count)?;
+        let presences = store.list_presences(&ids)?;
+        ids.iter().for_each(|id| _ = self.ids.remove(id));
+        self.last_id = ids.last().copied().filter(|_| ids.len() == max_count);
+        self.pass_count -= u8::from(self.last_id.is_none());
+        self.is_listed &= self.pass_count > 0;
+        let uploadable = ids.into_iter().zip(presences).filter(|(_, it)| it.is_uploadable());
+        Ok(uploadable.map(|(id, _)| id).collect())
     }
 }

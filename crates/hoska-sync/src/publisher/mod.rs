@@ -155,6 +155,11 @@ impl Publisher {
             || self.work.is_delayed()
     }
 
+    /// Returns the estimated bytes per second of the uplink. Without a backlog, that is a lower bound.
+    pub fn get_uplink_rate(&self) -> f64 {
+        self.work.get_device_window() as f64 / self.work.latency.get_target().as_secs_f64()
+    }
+
     /// Returns how long a query waits behind the publishes in flight.
     pub fn get_queue_delay(&self) -> Duration {
         self.work.get_queue_delay()
@@ -190,7 +195,7 @@ impl Publisher {
             self.restart_batches();
         }
         (self.loaded_key_length, self.skipped_count) = (0, 0);
-        self.held_imports.advance(now);
+        self.held_imports.advance(self.get_uplink_rate(), now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
             let paths = publisher.list_paths(routes);

@@ -58,6 +58,11 @@ impl Publisher {
         self.repairs.insert(bucket, repair);
     }
 
+    /// Queues all events of an epoch of a group that the device only forwards. It can open none of them.
+    pub fn queue_forwarded_epoch(&mut self, topic: Topic, class: Class, epoch: Epoch) {
+        self.held_imports.insert_all((class, topic, epoch));
+    }
+
     /// Returns whether repairs are queued that have not been loaded.
     pub fn is_repairing(&self) -> bool {
         !self.repairs.is_empty()
@@ -86,10 +91,13 @@ impl Publisher {
         if !self.may_load_repairs() {
             return Ok(false);
         }
-        let part = self.take_repair(store, priority)?.or_else(|| {
-            let (topic, ids) = self.held_imports.take_ids(priority)?;
-            Some(RepairPart { topic, ids, includes_orphans: true, relay: None })
-        });
+        let part =
+            match self.take_repair(store, priority)? {
+                None => (self.held_imports.take_ids(store, priority)?).map(|(topic, ids)| {
+                    RepairPart { topic, ids, includes_orphans: true, relay: None }
+                }),
+                part => part,
+            };
         let Some(RepairPart { topic, ids, includes_orphans, relay }) = part else {
             return Ok(false);
         };
@@ -127,34 +135,39 @@ impl Publisher {
         };
         let bucket @ (class, topic, epoch) = *entry.key();
         let Repair { includes_orphans, relay, .. } = *entry.get();
-        let is_first_page = entry.get().ids.is_none();
+        if entry.get().ids.is_none() && includes_orphans {
+            let ids = store.list_id_page((topic, class, epoch), None, MAX_BATCH_COUNT)?;
+            if store.list_presences(&ids)?.iter().all(|it| *it == Presence::HeldImport) {
+                entry.remove();
+                self.held_imports.insert_all(bucket);
+                self.record_skipped(topic, ids.len());
+                return Ok(Some(RepairPart { topic, ids: Vec::new(), includes_orphans, relay }));
+            }
+        }
         let ids = match &mut entry.get_mut().ids {
             Some(ids) => ids,
             all => all.insert(store.list_ids(topic, class, epoch)?),
         };
         let presences = store.list_presences(&ids[..ids.len().min(get_load_count(class))])?;
         let (mut selected_ids, count) = (Vec::new(), presences.len());
-        let is_held =
-            includes_orphans && count > 0 && presences.iter().all(|it| *it == Presence::HeldImport);
-        if is_first_page || !is_held {
-            self.held_imports.set_listed(bucket, is_held);
-        }
         for (id, presence) in ids.drain(..count).zip(presences) {
             match presence {
-                // A relay that corrupts each uploaded copy would multiply unverified events.
-                Presence::Absent | Presence::HeldFromRelay | Presence::OpaqueFromRelay => {}
                 Presence::HeldImport if includes_orphans => self.held_imports.insert(bucket, id),
-                Presence::HeldImport | Presence::Settled => selected_ids.push(id),
+                _ => selected_ids.extend(presence.is_uploadable().then_some(id)),
             }
         }
         if ids.is_empty() {
             entry.remove();
         }
-        self.skipped_count += count - selected_ids.len();
+        self.record_skipped(topic, count - selected_ids.len());
+        Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, relay }))
+    }
+
+    fn record_skipped(&mut self, topic: Topic, count: usize) {
+        self.skipped_count += count;
         if self.skipped_count >= MAX_SKIPPED_COUNT {
             self.throttled_topic = Some(topic);
         }
-        Ok(Some(RepairPart { topic, ids: selected_ids, includes_orphans, relay }))
     }
 
     /// Loads those of `ids` that belong to `topic` and to no batch.
@@ -245,9 +258,7 @@ mod tests {
         store
     }
 
-    /// Expected failure: a known delay in `docs/performance.md`.
     #[test]
-    #[should_panic(expected = "IDs were listed in one step")]
     fn orphans_of_one_epoch_are_listed_in_bounded_steps() {
         let mut store = import_orphans(1, 2 * MAX_SKIPPED_COUNT as u64);
         let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
@@ -270,7 +281,9 @@ mod tests {
             }
         };
         let mut publisher = Publisher::new(SeedableRng::seed_from_u64(0));
-        publisher.held_imports.record_refusal((class, topic, 0), 1 << 30);
+        for epoch in 1..=EPOCH_COUNT {
+            publisher.held_imports.record_refusal((class, topic, epoch.into()), 1 << 30);
+        }
         queue_epochs(&mut publisher);
         for has_remainder in [true, false] {
             publisher.skipped_count = 0;

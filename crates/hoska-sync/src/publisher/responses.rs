@@ -53,6 +53,9 @@ impl Publisher {
         }
         let is_first = batch.receipts.is_empty() && !batch.is_repair();
         let delivered = if is_first { batch.envelopes.clone() } else { Vec::new() };
+        if batch.is_repair() {
+            self.held_imports.record_receipt(&batch.envelopes);
+        }
         let is_new = batch.receipts.insert(receipt.relay, receipt.store_id).is_none();
         let (topic, is_saved) = (batch.topic, batch.receipts.len() >= SAVED_RECEIPT_COUNT);
         if is_saved || batch.state.get_attempt().is_none() {

@@ -12,7 +12,7 @@ use super::task::{Read, Task, Work};
 use super::{Reconciler, Report, Response};
 use crate::Time;
 use crate::path::Path;
-use crate::store::{Presence, SyncStore};
+use crate::store::SyncStore;
 use hoska_base::Error;
 
 /// The number of events whose presence is looked up at once.
@@ -296,25 +296,33 @@ impl Reconciler {
     }
 }
 
+/// Searches `ids`, or else all events of `bucket`.
 fn has_uploadable_event(
     store: &mut impl SyncStore,
-    (topic, class, epoch): (Topic, Class, Epoch),
+    bucket: (Topic, Class, Epoch),
     ids: Option<&[EventId]>,
     saved_ids: &BTreeSet<ShortId>,
 ) -> Result<bool, Error> {
-    let all_ids = if ids.is_none() { store.list_ids(topic, class, epoch)? } else { Vec::new() };
-    for ids in ids.unwrap_or(&all_ids).chunks(PRESENCE_BATCH_COUNT) {
-        for (&id, presence) in ids.iter().zip(store.list_presences(ids)?) {
+    let (mut chunks, mut after) = (ids.map(|ids| ids.chunks(PRESENCE_BATCH_COUNT)), None);
+    loop {
+        let page = match &mut chunks {
+            Some(chunks) => chunks.next().unwrap_or_default().to_vec(),
+            None => store.list_id_page(bucket, after, PRESENCE_BATCH_COUNT)?,
+        };
+        for (&id, presence) in page.iter().zip(store.list_presences(&page)?) {
             // An event whose content the user has deleted is settled too.
-            if matches!(presence, Presence::Settled | Presence::HeldImport)
+            if presence.is_uploadable()
                 && !saved_ids.contains(&id.to_short())
                 && !store.load_envelopes(&[id])?.is_empty()
             {
                 return Ok(true);
             }
         }
+        if page.len() < PRESENCE_BATCH_COUNT {
+            return Ok(false);
+        }
+        after = page.last().copied();
     }
-    Ok(false)
 }
 
 /// Every follow-up must lie within `range` and be smaller, so that a round terminates.

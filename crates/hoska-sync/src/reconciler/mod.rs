@@ -282,6 +282,16 @@ impl Reconciler {
         self.request_rounds(topic, &SYNCED_CLASSES, path, request);
     }
 
+    /// Compares `topic` with a primary replica at `time`, through each connection.
+    pub fn schedule_comparison(&mut self, topic: Topic, time: Time) {
+        let mut connections = BTreeSet::new();
+        for &(path, role) in self.topology.list_paths(topic).iter() {
+            if role == ReplicaRole::Primary && connections.insert(path.connection) {
+                self.request_rounds(topic, &SYNCED_CLASSES, path, RoundRequest::upload_at(time));
+            }
+        }
+    }
+
     /// Uploads at `time` what the edge's fallback replicas lack: control events, and messages from
     /// `first_epoch` on.
     pub fn offer_history(&mut self, topic: Topic, first_epoch: Epoch, time: Time) {

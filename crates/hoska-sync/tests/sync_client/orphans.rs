@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hoska_sync::store::{SyncStore, TopicMode};
+use hoska_sync::store::{Request, SyncStore, TopicMode};
 use hoska_wire::{Class, Envelope};
 
 use crate::history::History;
@@ -82,4 +82,54 @@ fn connected_time_is_reported_before_an_arrival_can_start_a_delay() {
     world.get_store(sender).queue_uploads(&history.add_messages(1));
     world.wait_for_history(member, &history, PROMISE);
     assert!(world.devices[member].store.backoff < Some(Duration::from_secs(901)));
+}
+
+/// Makes `device` forward 100 groups, each with 200 messages under an unpublished key. Returns a fetch
+/// and a broadcast for each key.
+fn carry_many_orphans(world: &mut World, device: usize) -> Vec<Request> {
+    let mut requests = Vec::new();
+    for seed in 100..200 {
+        let mut history = History::new(seed, 0);
+        history.rotate_key();
+        let (topic, ids) = (history.topic, vec![history.events.last().unwrap().id()]);
+        carry_events(world, device, &history.add_messages(200));
+        requests.push(Request::Fetch { topic, ids, attempt: 0 });
+        requests.push(Request::Broadcast { topic, payload: vec![0; 700].into() });
+    }
+    requests
+}
+
+#[test]
+fn orphans_of_many_forwarded_groups_take_a_small_share_of_the_uplink() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::new(120, 700, 240), &history);
+    let usual_latency = world.measure_stream(device, &[sender], &mut history);
+    let requests = carry_many_orphans(&mut world, device);
+    let mut sent_bytes = Vec::new();
+    for _ in 0..120 {
+        sent_bytes.push(world.get_connectivity(device).sent_bytes);
+        world.get_store(device).requests = requests.clone();
+        world.run_for(Duration::from_secs(1));
+    }
+    let rate = (sent_bytes[119] - sent_bytes[59]) / 60;
+    let latency = world.measure_stream(device, &[sender], &mut history);
+    println!("{rate} B/s; at most {latency:?} instead of {usual_latency:?}");
+    assert!(rate < 30_000 / 8);
+
+    let other = History::new(2, 1000);
+    let member = world.add_device(LinkProfile::FAST, &[other.topic]);
+    carry_events(&mut world, device, &other.events);
+    println!("{:?}", world.wait_for_history(member, &other, 2 * PROMISE));
+}
+
+#[test]
+fn removed_device_gets_a_message_that_is_saved_after_its_last_round() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 10));
+    let sender = world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    world.get_store(device).set_topic(history.topic, TopicMode::Archived);
+    world.run_for(Duration::from_secs(3));
+    world.get_store(sender).queue_uploads(&history.add_messages(1));
+    world.wait_for_history(device, &history, PROMISE);
 }

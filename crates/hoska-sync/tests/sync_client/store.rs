@@ -1,6 +1,7 @@
 //! A store in memory that records what the client does to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use hoska_base::Error;
@@ -312,6 +313,17 @@ impl SyncStore for MemoryStore {
     ) -> Result<Vec<EventId>, Error> {
         let bucket = self.buckets.get(&(topic, class, epoch));
         Ok(bucket.into_iter().flat_map(|(_, ids)| ids.iter().copied()).collect())
+    }
+
+    fn list_id_page(
+        &mut self,
+        bucket: (Topic, Class, Epoch),
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let ids = self.buckets.get(&bucket).into_iter().flat_map(|(_, ids)| ids.range(range));
+        Ok(ids.take(max_count).copied().collect())
     }
 
     fn sort_by_arrival(&mut self, mut ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {

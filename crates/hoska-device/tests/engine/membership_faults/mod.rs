@@ -3,6 +3,7 @@
 mod admins;
 mod announcements;
 mod author_proofs;
+mod batches;
 mod concurrent_joiners;
 mod conflicts;
 mod decisions;
