@@ -248,6 +248,10 @@ impl SyncStore for Engine {
         })
     }
 
+    fn has_pending_events(&self) -> bool {
+        self.gate.get_counts().pending > 0
+    }
+
     fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
             let mut ids =

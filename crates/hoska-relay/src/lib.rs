@@ -23,6 +23,7 @@ mod edge;
 mod endpoint;
 pub mod files;
 mod fragments;
+mod leases;
 mod message;
 mod metrics;
 mod partition_set;

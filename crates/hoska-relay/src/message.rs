@@ -10,7 +10,8 @@ use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{EnvelopeBatch, Receipt, RelayFrame, Replica, ReplicaVersion, RequestId};
 use hoska_wire::query::Query;
 use hoska_wire::{
-    Class, Digest, Envelope, EventId, RelayId, ShortId, SignedDirectory, Topic, WrapHint,
+    Class, Digest, Envelope, EventId, Fingerprint, RelayId, ShortId, SignedDirectory, Topic,
+    WrapHint,
 };
 
 use crate::endpoint::{ConnectionKey, Time};
@@ -121,6 +122,8 @@ pub(crate) enum RouterInput {
     },
     /// The digests after all earlier commits.
     Digests(Vec<(Topic, Digest)>),
+    /// Those of the control events after all earlier commits. It precedes their receipts.
+    ControlFingerprints(Vec<(Topic, Fingerprint)>),
     /// Whether the replica is out of space.
     Full(bool),
     /// A publish has left the replica's queue.
@@ -200,8 +203,19 @@ pub(crate) enum ShardInput {
     DirectoryConfirmed,
     /// The new value of [`RelayFrame::Unreachable`].
     Unreachable(Vec<RelayId>),
+    /// With the fingerprints of control events that have changed since the previous one.
+    LeaseBasis(Box<LeaseBasis>, Vec<(Topic, Option<Fingerprint>)>),
     /// Measures how long the shard's queue is.
     Probe,
+}
+
+/// A shard's fingerprints include every control event that was binding before `time`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LeaseBasis {
+    pub time: Time,
+    pub directory_version: u64,
+    /// The partitions for which that does not hold.
+    pub excluded_partitions: PartitionSet,
 }
 
 impl ShardInput {
@@ -222,6 +236,8 @@ pub(crate) enum ReplicaInput {
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].
     ReadDigests(Vec<Topic>),
+    /// Asks for [`RouterInput::ControlFingerprints`].
+    ReadControlFingerprints(Vec<Topic>),
     RequestCopyReport(Peer, PeerRequestId),
     /// Copies the control events of `topic` that `peer` stores now, for the quorum reads up to `serial`.
     PullControl {

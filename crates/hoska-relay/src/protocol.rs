@@ -144,6 +144,8 @@ pub(crate) enum PeerFrame {
     ProbeResponse(u8),
     /// The sender's probe of this relay is overdue, so the receiver should probe it too.
     Alarm(RelayId),
+
+    Lease(LeaseFrame),
 }
 
 /// How much of what the sender stores the receiver has confirmed to have copied.
@@ -225,6 +227,28 @@ pub(crate) struct Watermark {
     /// The partitions that both are replicas of, in which the sender may store control events that
     /// the receiver has not confirmed.
     pub unconfirmed: PartitionSet,
+}
+
+/// The frames from which an edge issues leases. They keep their order on a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LeaseFrame {
+    /// Asks for the fingerprints of these topics' control events, now and after each change.
+    Follow(Vec<Topic>),
+    Unfollow(Vec<Topic>),
+    /// `None` answers `Unfollow`.
+    Fingerprints(Vec<(Topic, Option<Fingerprint>)>),
+    Watermark(LeaseWatermark),
+}
+
+/// States that the preceding fingerprints include every event that the sender has signed for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseWatermark {
+    pub sender_time_ms: u64,
+    /// A lower bound of the same moment on the receiver's clock, once that has sent a watermark.
+    pub receiver_time_ms: Option<u64>,
+    pub directory_version: u64,
+    /// As in [`Watermark`], unless it is empty.
+    pub ineligible: Option<Box<PartitionSet>>,
 }
 
 /// What an edge needs to know to choose among replicas.

@@ -1,4 +1,4 @@
-//! Runs the three components that use the links to other relays on one thread, and passes each
+//! Runs the components that use the links to other relays on one thread, and passes each
 //! frame and message to the one that it concerns.
 
 use std::collections::BTreeSet;
@@ -12,6 +12,7 @@ use crate::edge::Coordinator;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic, UplinkDelays,
 };
+use crate::leases::Leases;
 use crate::message::{Message, Peer, PeerRequest, ReplicaInput, RouterInput, ShardInput};
 use crate::peers::{PeerEvent, Peers, Received};
 use crate::pressure::Pressure;
@@ -25,6 +26,7 @@ pub(crate) struct Router {
     io: Io,
     edge: Coordinator,
     replica: ReplicaServer,
+    leases: Leases,
     next_tick: Time,
 }
 
@@ -42,6 +44,7 @@ impl Router {
                 workers: Workers::new(context.shard_count),
             },
             edge: Coordinator::new(context.clone()),
+            leases: Leases::new(topology.clone()),
             replica: ReplicaServer::new(context.clone(), topology, transfer, now),
             next_tick: now,
             context,
@@ -87,7 +90,8 @@ impl Router {
     }
 
     fn handle_peer_event(&mut self, event: PeerEvent, now: Time) {
-        let Self { io, replica, .. } = self;
+        let Self { io, replica, leases, .. } = self;
+        leases.handle_peer_event(&mut io.peers, &event);
         match event {
             PeerEvent::LinkUp(peer) => replica.add_peer(io, peer, now),
             PeerEvent::LinkDown(peer) => replica.remove_peer(io, peer),
@@ -199,6 +203,7 @@ impl Router {
             PeerFrame::CopyReportReceived => {
                 replica.fallback_receipts.record_acknowledgment(&mut io.peers, peer, now)
             }
+            PeerFrame::Lease(frame) => self.leases.handle_frame(io, peer, frame, now),
             PeerFrame::RequestWatermark(serial) => replica.serve_watermark(io, peer, serial),
             PeerFrame::Watermark(watermark) => {
                 replica.quorum_reads.record_watermark(io, peer, &watermark, now)
@@ -214,9 +219,13 @@ impl Endpoint for Router {
         let Self { io, edge, replica, .. } = self;
         match input {
             RouterInput::Subscribe { shard, topics } => {
+                self.leases.subscribe_shard(io, shard, &topics);
                 edge.subscribe_shard(io, shard, topics, now)
             }
-            RouterInput::Unsubscribe { shard, topics } => edge.unsubscribe_shard(io, shard, topics),
+            RouterInput::Unsubscribe { shard, topics } => {
+                self.leases.unsubscribe_shard(io, shard, &topics);
+                edge.unsubscribe_shard(io, shard, topics)
+            }
             RouterInput::Publish(publish) => edge.start_publish(io, publish, now),
             RouterInput::Query(query) => edge.start_query(io, query, now),
             RouterInput::ResumeUpload { client, key, source } => {
@@ -250,6 +259,9 @@ impl Endpoint for Router {
                 for (topic, digest) in digests {
                     replica.subscriptions.push_digest(&mut io.peers, topic, digest);
                 }
+            }
+            RouterInput::ControlFingerprints(fingerprints) => {
+                self.leases.followers.push_fingerprints(&mut io.peers, fingerprints)
             }
             RouterInput::Ingested { topic, cost } => replica.release_publish(&topic, cost),
             RouterInput::Full(is_full) => io.peers.edit_state(|state| state.is_full = is_full),
@@ -288,6 +300,8 @@ impl Endpoint for Router {
             return self.finish_step(now);
         }
         self.next_tick = now + TICK_INTERVAL;
+        // A link that carries a watermark needs no heartbeat.
+        self.leases.advance(&mut self.io, self.replica.counting_partitions(), now);
         let Io { peers, workers } = &mut self.io;
         peers.advance(now);
         workers.send_probes(now);

@@ -62,6 +62,10 @@ impl Workers {
         Self { shards, replica: Probe::default(), messages: Vec::new() }
     }
 
+    pub fn shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
     pub fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
         self.shards[shard].probe.has_work = true;
         self.messages.push(Message::Shard(shard, input));

@@ -1,8 +1,8 @@
-//! Tells the store since when it has every saved control event of a topic, and renews that for the
-//! groups that have something to seal.
+//! Tells the store since when it has every binding control event of a topic.
 //!
 //! A live stream proves nothing: it can lag by any time, and resume after an outage with old frames.
-//! Only a round shows what was binding before its start. See `journal/bugs/synced-state-survives-a-gap.md`.
+//! The evidence is normally a [lease](crate::leases). A draft that finds none, as after a gap or
+//! without a quorum, starts rounds. See `journal/bugs/synced-state-survives-a-gap.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::path::Path;
 use crate::reconciler::Reconciler;
 use crate::store::{MAX_SYNC_AGE, SyncStore, SyncTime};
 
-/// A topic that drafts wait for is compared again at this age, so that the times for which a group and
-/// the inbox are current overlap.
+/// While one topic blocks drafts, the others are compared from this age on, so that the times for
+/// which a group and the inbox are current overlap.
 const REFRESH_AGE: Duration = MAX_SYNC_AGE.checked_div(2).unwrap();
 /// How long a relay that keeps its connection alive may leave a comparison unanswered, before the
 /// others stand in for it.
@@ -37,13 +37,15 @@ pub(super) fn read_min_start_time(store: &mut impl SyncStore) -> SyncTime {
 
 #[derive(Default)]
 pub(super) struct Freshness {
-    /// Rounds that started earlier count for nothing.
+    /// Leases and rounds from earlier count for nothing.
     gap_time: SyncTime,
     /// The store's at the latest step.
     resume_time: SyncTime,
     /// What the store has been told.
     sync_times: BTreeMap<Topic, SyncTime>,
     refreshes: BTreeMap<Topic, Refresh>,
+    /// When the first of the awaited topics expires, if all of them allow sealing.
+    expiry_time: Option<Time>,
     /// The topics whose latest round has confirmed nothing.
     fallbacks: BTreeMap<Topic, Fallback>,
     /// The paths that have exceeded [`ANSWER_TIMEOUT`], until they finish a round.
@@ -77,6 +79,10 @@ impl Fallback {
 }
 
 impl Freshness {
+    pub fn gap_time(&self) -> SyncTime {
+        self.gap_time
+    }
+
     /// Discards all rounds so far, because the device may have missed events.
     pub fn record_gap(&mut self, store: &mut impl SyncStore) {
         let old = std::mem::replace(self, Self { gap_time: store.read_clock(), ..Self::default() });
@@ -103,13 +109,23 @@ impl Freshness {
         self.timed_out_paths.remove(&(topic, path));
         self.is_unanswered = false;
         if let Some(time) = confirmation_time {
-            self.fallbacks.remove(&topic);
-            self.record_sync_time(store, topic, time);
-            if time >= self.gap_time {
-                store.confirm_sync_time(topic, time);
-            }
+            self.record_confirmation(store, topic, time);
         } else {
             self.fallbacks.entry(topic).or_insert(Fallback::new(fallback_timeout, now));
+        }
+    }
+
+    /// Records that the store has every control event of `topic` that was binding before `time`.
+    pub fn record_confirmation(
+        &mut self,
+        store: &mut impl SyncStore,
+        topic: Topic,
+        time: SyncTime,
+    ) {
+        self.fallbacks.remove(&topic);
+        self.record_sync_time(store, topic, time);
+        if time >= self.gap_time {
+            store.confirm_sync_time(topic, time);
         }
     }
 
@@ -176,8 +192,11 @@ impl Freshness {
         self.timed_out_paths.retain(|(_, path)| links.get(path.connection).is_some());
         let deadline = now + ANSWER_TIMEOUT + links.get_queue_delay() * LOSSY_ROUND_TRIP_COUNT;
         let mut exhaustive_topics = BTreeSet::new();
+        self.expiry_time = self.find_remaining_time(store, awaited_topics).map(|time| now + time);
         for &topic in awaited_topics {
-            if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time) {
+            if self.sync_times.get(&topic).is_some_and(|time| *time >= min_time)
+                || (self.expiry_time.is_some() && !self.refreshes.contains_key(&topic))
+            {
                 continue;
             }
             let start_refresh =
@@ -217,29 +236,6 @@ impl Freshness {
         reconciler.set_exhaustive_topics(exhaustive_topics);
     }
 
-    /// Compares the groups that are in use before they expire, so that their next send need not wait.
-    pub fn renew_topics(
-        &self,
-        store: &mut impl SyncStore,
-        reconciler: &mut Reconciler,
-        is_in_use: impl Fn(Topic) -> bool,
-    ) {
-        let (time, inbox) = (store.read_clock(), store.get_inbox());
-        let min_time = time.saturating_sub(REFRESH_AGE);
-        for (&topic, &sync_time) in &self.sync_times {
-            if topic != inbox && sync_time + MAX_SYNC_AGE > time && is_in_use(topic) {
-                // A refresh has its own bound, which does not move.
-                for topic in
-                    [topic, inbox].into_iter().filter(|it| !self.refreshes.contains_key(it))
-                {
-                    if self.sync_times.get(&topic).is_some_and(|time| *time < min_time) {
-                        reconciler.discard_control_rounds(topic, min_time);
-                    }
-                }
-            }
-        }
-    }
-
     /// Returns since when drafts have been waiting for rounds.
     pub fn get_request_time(&self) -> Option<Time> {
         self.refreshes.values().map(|refresh| refresh.start_time).min()
@@ -257,7 +253,18 @@ impl Freshness {
                 .flat_map(|it| [it.start_time, it.end_time])
                 .chain([refresh.start_time + PROGRESS_TIMEOUT, refresh.deadline])
         });
-        times.filter(|time| *time > now).min()
+        times.chain(self.expiry_time).filter(|time| *time > now).min()
+    }
+
+    /// Returns for how much longer all `topics` allow sealing, unless one does not.
+    fn find_remaining_time(
+        &self,
+        store: &mut impl SyncStore,
+        topics: &BTreeSet<Topic>,
+    ) -> Option<Duration> {
+        let oldest_time = *topics.iter().map(|topic| self.sync_times.get(topic)).min()??;
+        let remaining_time = (oldest_time + MAX_SYNC_AGE).checked_sub(store.read_clock());
+        remaining_time.filter(|time| !time.is_zero() && oldest_time >= store.get_resume_time())
     }
 
     /// Returns since when the device has what every reachable replica has, once all have answered.

@@ -19,6 +19,7 @@ mod freshness;
 mod history;
 mod lag;
 pub mod lan;
+mod leases;
 mod link;
 mod links;
 mod lookups;

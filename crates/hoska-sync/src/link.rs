@@ -246,7 +246,7 @@ impl Link {
         self.lag_meter.as_ref().is_some_and(|meter| meter.has_queue(now))
     }
 
-    fn has_heartbeats(&self) -> bool {
+    pub fn has_heartbeats(&self) -> bool {
         !self.intervals[0].is_zero()
     }
 
@@ -294,7 +294,9 @@ impl Link {
             }
             frames.push(frame);
         }
-        if let Some(frame) = frames.last() {
+        let is_lease =
+            |frame: &_| matches!(frame, RelayFrame::Lease(_) | RelayFrame::LeaseTerms(_));
+        if let Some(frame) = frames.iter().rfind(|frame| !is_lease(frame)) {
             self.is_relay_idle = matches!(frame, RelayFrame::Idle);
         }
         self.is_receiving = bytes.is_empty() || !self.input.is_empty();

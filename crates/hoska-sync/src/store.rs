@@ -25,7 +25,7 @@ pub const MAX_TOMBSTONE_COUNT: u64 = 1 << 20;
 /// A reading of [`SyncStore::read_clock`].
 pub type SyncTime = Duration;
 
-/// The age above which a round no longer allows sealing. With the time of the sealing transaction,
+/// The age above which a lease or a round no longer allows sealing. With the time of the sealing transaction,
 /// it stays below the ten seconds after which a saved removal binds every connected sender.
 pub const MAX_SYNC_AGE: Duration = Duration::from_secs(9);
 
@@ -284,6 +284,11 @@ pub trait SyncStore: BindingStore {
 
     /// Returns those of `ids` that the device has in no state.
     fn filter_unknown(&mut self, ids: Vec<ShortId>) -> Result<Vec<ShortId>, Error>;
+
+    /// Returns whether a cascade remains, which may add to [`Self::list_unopened_keys`]. It does no I/O.
+    fn has_pending_events(&self) -> bool {
+        false
+    }
 
     /// Lists the key events whose control key or secret held events wait for. A copy from another
     /// source may have the device's wrap, which no digest covers.

@@ -13,6 +13,7 @@ pub use crate::front_coding::{
     EnvelopeBatch, FrontCoded, FrontCodingError, MAX_BATCH_LENGTH, MAX_SHARED_LENGTH,
 };
 use crate::id::{EventId, ShortId, Topic, WrapHint};
+use crate::lease::{Lease, LeaseRequest, LeaseTerms};
 use crate::query::{Answer, Query, Range};
 pub use crate::receipt::{Receipt, StoreId};
 use crate::signature::Signature;
@@ -148,6 +149,8 @@ pub enum DeviceFrame {
     SetMode(SubscriptionMode),
     /// Measures the round trip. The response is [`RelayFrame::Echo`] with the same number.
     Echo(u32),
+    /// Starts, changes or ends the leases of all subscriptions.
+    RequestLeases(LeaseRequest),
 }
 
 /// A frame from a relay to a device.
@@ -255,6 +258,10 @@ pub enum RelayFrame {
     /// The most subscriptions of this connection, which is closed if it has more. It follows
     /// [`Self::Welcome`].
     SubscriptionLimit(u32),
+    /// Precedes a [`Self::Lease`] if anything has changed.
+    LeaseTerms(LeaseTerms),
+    /// It shows that the connection is alive, and leaves the heartbeat interval as it is.
+    Lease(Lease),
 }
 
 /// Replicas that store the same events of a topic.

@@ -14,6 +14,7 @@ pub mod fragment;
 pub mod frame;
 mod front_coding;
 pub mod id;
+pub mod lease;
 pub mod network;
 pub mod placement;
 pub mod query;

@@ -13,12 +13,17 @@ use hoska_wire::{EventId, Topic};
 /// leave a decision to the excluding device.
 const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Leases confirm every group every few seconds, and each write of that would rewrite its row.
+const WRITE_INTERVAL: Duration = Duration::from_secs(60);
+
 /// The syncs that a quorum of relays has confirmed. A timeout confirms none.
 #[derive(Default)]
 pub struct SyncEvidence {
     times: BTreeMap<Topic, SyncTime>,
     /// The values of `groups.last_sync_ms` that are not written yet.
     unwritten_times: BTreeMap<Topic, u64>,
+    /// The latest value of each, and the last one that was added to `unwritten_times`.
+    unix_times: BTreeMap<Topic, [u64; 2]>,
 }
 
 impl SyncEvidence {
@@ -27,7 +32,12 @@ impl SyncEvidence {
     pub fn record_confirmation(&mut self, topic: Topic, time: SyncTime, unix_ms: u64) {
         if self.times.get(&topic).is_none_or(|previous| time > *previous) {
             self.times.insert(topic, time);
-            self.unwritten_times.insert(topic, unix_ms);
+            let [latest_ms, queued_ms] = self.unix_times.entry(topic).or_default();
+            *latest_ms = unix_ms;
+            if unix_ms.abs_diff(*queued_ms) >= WRITE_INTERVAL.as_millis() as u64 {
+                *queued_ms = unix_ms;
+                self.unwritten_times.insert(topic, unix_ms);
+            }
         }
     }
 
@@ -53,7 +63,8 @@ impl SyncEvidence {
     pub fn mark_unsynced(&self, batch: &Batch<'_>, topic: Topic, id: EventId) -> Result<(), Error> {
         let insert = "INSERT OR IGNORE INTO unsynced_operations
                       SELECT ?, ifnull(?, last_sync_ms) FROM groups WHERE topic = ?";
-        Ok(batch.execute(insert, (id.0, self.unwritten_times.get(&topic), topic.0)).map(drop)?)
+        let last_sync_ms = self.unix_times.get(&topic).map(|[latest_ms, _]| latest_ms);
+        Ok(batch.execute(insert, (id.0, last_sync_ms, topic.0)).map(drop)?)
     }
 }
 

@@ -11,7 +11,7 @@ use hoska_wire::frame::{
     Handle, MAX_SHARED_LENGTH, Refusal, RelayFrame, ReplicaVersion, Subscription, SubscriptionMode,
 };
 use hoska_wire::query::MAX_LISTED_IDS;
-use hoska_wire::{Class, Envelope, ShortId, Topic, WrapHint};
+use hoska_wire::{Class, Envelope, Fingerprint, ShortId, Topic, WrapHint};
 
 use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
@@ -44,6 +44,8 @@ pub(super) struct TopicState {
     next_announcement_tick: u64,
     broadcast_limit: RateLimit,
     audited_broadcast_limit: RateLimit,
+    /// What leases state for the topic.
+    pub control_fingerprint: Option<Fingerprint>,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,10 @@ struct Subscriber {
 }
 
 impl TopicState {
+    pub fn iter_subscribers(&self) -> impl Iterator<Item = (ConnectionKey, Handle)> {
+        self.recipients.iter().chain(&self.auditors).map(|entry| (entry.connection, entry.handle))
+    }
+
     /// Returns the mode that the subscription had.
     fn remove_subscriber(
         &mut self,
@@ -113,7 +119,11 @@ impl Shard {
         let (mut new_topics, mut replaced_topics) = (Vec::new(), Vec::new());
         let (mut changed_handles, mut result) = (BTreeSet::new(), Ok(()));
         for Subscription { handle, topic, wrap_hint } in subscriptions {
-            if let Some(replaced) = session.requests.subscriptions.insert(handle, topic)
+            let replaced = session.requests.subscriptions.insert(handle, topic);
+            if replaced != Some(topic) {
+                session.record_subscription_change(handle, now);
+            }
+            if let Some(replaced) = replaced
                 && let Some(state) = self.topics.get_mut(&replaced)
             {
                 if state.remove_subscriber(connection, handle) != Some(mode) {
@@ -179,6 +189,7 @@ impl Shard {
                 && let Some(state) = self.topics.get_mut(&topic)
             {
                 state.remove_subscriber(connection, handle);
+                session.record_subscription_change(handle, self.last_tick);
                 topics.push(topic);
             }
         }

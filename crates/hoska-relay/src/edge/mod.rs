@@ -6,6 +6,7 @@ mod capacity;
 mod coordinator;
 mod fan_out;
 mod fragments;
+mod leases;
 mod outbox;
 mod output;
 mod page_queue;
@@ -36,7 +37,7 @@ use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
     UplinkDelays,
 };
-use crate::message::{Message, RouterInput, ShardInput};
+use crate::message::{LeaseBasis, Message, RouterInput, ShardInput};
 use crate::pressure::Pressure;
 use crate::recent_map::RecentMap;
 use crate::shares::Shares;
@@ -61,6 +62,7 @@ pub(crate) struct Shard {
     unreachable_relays: Vec<RelayId>,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
+    lease_basis: LeaseBasis,
     /// The connection whose device has published each recent event. A delivery would delay its receipts.
     publishers: RecentMap<ShortId, ConnectionKey>,
     /// The topics with events that their auditors have not been told of.
@@ -91,6 +93,7 @@ impl Shard {
             unreachable_relays: Vec::new(),
             sessions: ConnectionTable::default(),
             topics: HashMap::new(),
+            lease_basis: LeaseBasis::default(),
             publishers: RecentMap::default(),
             unannounced_topics: Vec::new(),
             scheduler: Scheduler::new(max_delay),
@@ -174,6 +177,9 @@ impl Endpoint for Shard {
             ShardInput::Unreachable(relays) => {
                 self.send_to_all(&RelayFrame::Unreachable(relays.clone()), now);
                 self.unreachable_relays = relays;
+            }
+            ShardInput::LeaseBasis(basis, fingerprints) => {
+                self.update_lease_basis(*basis, fingerprints, now)
             }
             ShardInput::Probe => {
                 let write_lag = now.saturating_sub(self.scheduler.get_deadline())

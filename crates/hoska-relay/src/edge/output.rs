@@ -117,12 +117,21 @@ impl Shard {
         let (outbox, start) = (&mut session.outbox, buffer.len());
         let (answers_length, skipped_count) = (outbox.answers_length(), outbox.skipped_count());
         take_frames(outbox, buffer);
-        if buffer.len() > start {
-            session.last_write = now;
-            self.write_count += 1;
-        }
+        let has_frames = buffer.len() > start;
+        let has_lease = session.lease_schedule.joins_write(has_frames, now);
         if buffer.len() > start + HEARTBEAT_LENGTH {
             session.heartbeat_count = 0;
+        }
+        if has_lease {
+            self.write_lease(connection, buffer, now);
+        }
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        let outbox = &session.outbox;
+        if buffer.len() > start {
+            if has_frames || session.has_leases_as_heartbeats() {
+                session.last_write = now;
+            }
+            self.write_count += 1;
         }
         if outbox.skipped_count() < skipped_count {
             self.context.metrics.resyncs.inc_by(skipped_count as u64);

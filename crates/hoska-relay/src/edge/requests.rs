@@ -172,6 +172,9 @@ impl Shard {
             (_, DeviceFrame::Echo(number)) => {
                 self.send_response(connection, &RelayFrame::Echo(number), now);
             }
+            (_, DeviceFrame::RequestLeases(request)) => {
+                self.request_leases(connection, request, now)
+            }
             (_, DeviceFrame::Fragment(fragment)) => {
                 self.receive_fragment(connection, &fragment, now)
             }

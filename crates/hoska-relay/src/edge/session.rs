@@ -9,6 +9,7 @@ use hoska_wire::Topic;
 use hoska_wire::frame::{Handle, Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
 
+use super::leases::{LeaseSchedule, LeaseState};
 use super::outbox::Outbox;
 use super::quota::{SharedQuota, check_delay};
 use super::scheduler::{WriteSchedule, WriteState};
@@ -42,6 +43,7 @@ pub(super) struct Session {
     pub last_write: Time,
     /// The last write that the sweep has started. The answers to pings do not count.
     last_sweep_write: Time,
+    pub lease_schedule: LeaseSchedule,
     pub requests: Box<RequestState>,
 }
 
@@ -71,6 +73,7 @@ pub(super) struct RequestState {
     /// Queries that wait for earlier answers to be read, each with the length of its frame.
     pub queued_queries: VecDeque<(DeviceQuery, usize)>,
     pub queued_queries_length: usize,
+    pub lease: Option<Box<LeaseState>>,
 }
 
 impl RequestState {
@@ -98,6 +101,7 @@ impl Session {
             query_cost: 0,
             queued_queries: VecDeque::new(),
             queued_queries_length: 0,
+            lease: None,
         });
         Self {
             outbox: Outbox::default(),
@@ -107,6 +111,7 @@ impl Session {
             heartbeat_count: 0,
             last_write: now,
             last_sweep_write: now,
+            lease_schedule: LeaseSchedule::default(),
             requests,
         }
     }
@@ -117,6 +122,10 @@ impl Session {
 
     fn is_idle(&self) -> bool {
         self.heartbeat_count >= IDLE_HEARTBEAT_COUNT
+    }
+
+    pub fn get_heartbeat_interval(&self) -> Duration {
+        self.heartbeat_intervals[usize::from(self.is_idle())]
     }
 
     pub fn build_heartbeat(&self) -> RelayFrame {
@@ -144,7 +153,7 @@ impl Shard {
                 }
                 (Phase::Authorized, WriteState::Scheduled(_)) if self.live_delay.is_none() => {}
                 (Phase::Authorized, WriteState::Idle | WriteState::Scheduled(_)) => {
-                    let interval = session.heartbeat_intervals[usize::from(session.is_idle())];
+                    let interval = session.get_heartbeat_interval();
                     let is_silent = now + TICK_INTERVAL > session.last_write + interval;
                     if is_silent && (session.outbox.is_empty() || self.live_delay.is_some()) {
                         session.heartbeat_count = session.heartbeat_count.saturating_add(1);
@@ -156,6 +165,8 @@ impl Shard {
                             > session.last_sweep_write + ANNOUNCE_INTERVAL + ANNOUNCE_INTERVAL / 4;
                     if is_silent || ((is_announce_turn || is_quiet) && !session.outbox.is_empty()) {
                         session.last_sweep_write = now;
+                        self.scheduler.write_now(connection, &mut session.schedule, now);
+                    } else if session.lease_schedule.is_due(now) {
                         self.scheduler.write_now(connection, &mut session.schedule, now);
                     }
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::endpoint::{Time, Traffic, is_backlog};
-use crate::protocol::{PeerFrame, PeerRequestId};
+use crate::protocol::{LeaseFrame, PeerFrame, PeerRequestId};
 
 /// A link with more or older unsent answers takes no more. They would arrive after their queries
 /// have timed out, and waste the bandwidth that the retries need.
@@ -126,6 +126,7 @@ impl LinkOutput {
                         | PeerFrame::CopyReportReceived
                         | PeerFrame::RequestWatermark(_)
                         | PeerFrame::Watermark(_)
+                        | PeerFrame::Lease(LeaseFrame::Watermark(_))
                 );
                 return self.responses.extend_from_slice(encoding);
             }

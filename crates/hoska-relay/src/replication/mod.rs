@@ -127,6 +127,9 @@ impl Replica {
             }
             ReplicaInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             ReplicaInput::ReadDigests(topics) => self.requested_digests.extend(topics),
+            ReplicaInput::ReadControlFingerprints(topics) => {
+                self.send_control_fingerprints(topics)?
+            }
             ReplicaInput::RequestCopyReport(peer, request_id) => {
                 self.start_copy_reports(peer.id, request_id)?
             }
@@ -200,6 +203,8 @@ impl Replica {
         if !pushes.is_empty() || !digest_changes.is_empty() {
             self.send_to_router(RouterInput::Committed { pushes, digest_changes });
         }
+        let control_changes = changes.keys().filter(|change| change.may_include_control());
+        self.send_control_fingerprints(BTreeSet::from_iter(control_changes.map(|it| it.topic)))?;
         self.queue_changes(changes, now);
         if staged_length > 0 {
             self.context.metrics.commits.inc();
@@ -261,6 +266,18 @@ impl Replica {
         }
         if !digests.is_empty() {
             self.send_to_router(RouterInput::Digests(digests));
+        }
+        Ok(())
+    }
+
+    fn send_control_fingerprints(&mut self, topics: impl IntoIterator<Item = Topic>) -> Result<()> {
+        let mut fingerprints = Vec::new();
+        for topic in topics {
+            let digest = self.writer.store().get_control_digest(topic)?;
+            fingerprints.push((topic, digest.to_fingerprint()));
+        }
+        if !fingerprints.is_empty() {
+            self.send_to_router(RouterInput::ControlFingerprints(fingerprints));
         }
         Ok(())
     }

@@ -49,7 +49,7 @@ impl Change {
         Self { topic, bucket: None }
     }
 
-    fn may_include_control(&self) -> bool {
+    pub fn may_include_control(&self) -> bool {
         self.bucket.is_none_or(|bucket| bucket.class == Class::Control)
     }
 }

@@ -11,9 +11,11 @@ use hoska_wire::frame::{
     DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, Replica, ReplicaVersion, RequestId,
     Subscription, SubscriptionMode,
 };
+use hoska_wire::lease::{Lease, LeaseRequest};
+use hoska_wire::placement::Partition;
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::{
-    Class, Digest, Directory, Envelope, Epoch, EventId, RelayId, ShortId, Topic, codec,
+    Class, Digest, Directory, Envelope, Epoch, EventId, Fingerprint, RelayId, ShortId, Topic, codec,
 };
 
 use crate::cluster::{OPERATOR_SEED, derive_key};
@@ -58,6 +60,10 @@ pub struct Device {
     /// The replicas of each version that a checkpoint has named.
     pub versions: BTreeMap<(Topic, u32), Vec<RelayId>>,
     pub uploaded_length: Option<u32>,
+    /// Each with what it states for the first subscription, unless any partition is excluded.
+    pub leases: Vec<(Lease, Option<Fingerprint>)>,
+    fingerprints: BTreeMap<Handle, Option<Fingerprint>>,
+    excluded_partitions: Vec<Partition>,
     /// The frame that each offer replaces, and as much of its envelope as has arrived.
     offers: BTreeMap<Manifest, (RelayFrame, Vec<u8>)>,
     /// The published events, whose announcements count as their deliveries.
@@ -105,6 +111,12 @@ impl Device {
         self.subscriptions.push((topic, Bytes::new()));
         let subscriptions = vec![Subscription { handle, topic, wrap_hint: WRAP_HINT }];
         self.send_frame(&DeviceFrame::Subscribe { mode, subscriptions });
+    }
+
+    pub fn request_leases(&mut self, number: u32, directory_version: u64, renewal_age_ms: u32) {
+        let request =
+            LeaseRequest { number, directory_version, renewal_age_ms, follows_gap: false };
+        self.send_frame(&DeviceFrame::RequestLeases(request));
     }
 
     pub fn follow_topic(&mut self, topic: Topic) {
@@ -191,6 +203,16 @@ impl Device {
             | RelayFrame::Clock(_)
             | RelayFrame::SubscriptionLimit(_)
             | RelayFrame::Echo(_) => {}
+            RelayFrame::LeaseTerms(terms) => {
+                self.fingerprints.retain(|_, _| !terms.is_initial);
+                self.fingerprints.extend(terms.fingerprints);
+                self.excluded_partitions = terms.excluded_partitions;
+            }
+            RelayFrame::Lease(lease) => {
+                let fingerprint = self.fingerprints.get(&0).copied().flatten();
+                self.leases
+                    .push((lease, fingerprint.filter(|_| self.excluded_partitions.is_empty())));
+            }
             RelayFrame::Unreachable(relays) => self.unreachable_relays = relays,
             RelayFrame::Directory(page) => {
                 let key = derive_key(OPERATOR_SEED);

@@ -14,6 +14,7 @@ mod fairness;
 mod fragments;
 mod invitations;
 mod joins;
+mod leases;
 mod overload;
 mod partitions;
 mod pushers;

@@ -1,19 +1,21 @@
 //! Random cuts, restarts and directory changes, beside one dishonest relay or one lost disk. Every
-//! answer with a read quorum must have the events that were binding when its query was sent.
+//! answer with a read quorum must have the events that were binding when its query was sent, and
+//! every lease those that were binding at its time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_relay::Limits;
 use hoska_relay::storage::MemoryStorage;
+use hoska_relay::{Limits, Time};
 use hoska_wire::frame::Replica;
 use hoska_wire::placement::{Quorums, REPLICA_COUNT};
 use hoska_wire::query::Answer;
-use hoska_wire::{Class, Envelope, EventId};
+use hoska_wire::{Class, Digest, Envelope, EventId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, DeviceIndex, RelayIndex};
 use crate::device::build_read;
+use crate::leases::Holder;
 use crate::support::Group;
 
 const SEED_COUNT: u64 = 12;
@@ -29,6 +31,9 @@ struct Run {
     publishers: Vec<DeviceIndex>,
     /// Each reader with the events that were binding before its query.
     readers: Vec<(DeviceIndex, BTreeSet<EventId>)>,
+    holders: Vec<Holder>,
+    /// The events that were binding after each action.
+    binding_history: Vec<(Time, BTreeSet<EventId>)>,
 }
 
 impl Run {
@@ -47,6 +52,8 @@ impl Run {
             may_lose_disk: dishonest_relay.is_none(),
             publishers: Vec::new(),
             readers: Vec::new(),
+            holders: Vec::new(),
+            binding_history: Vec::new(),
         }
     }
 
@@ -82,6 +89,7 @@ impl Run {
         }
         let step_count = self.rng.random_range(1..12);
         self.cluster.run_steps(step_count);
+        self.binding_history.push((self.cluster.now, self.list_binding_ids()));
     }
 
     fn publish_event(&mut self, edge: RelayIndex) {
@@ -95,6 +103,7 @@ impl Run {
         let query = build_read(Class::Control);
         self.cluster.devices[device].send_query(self.group.topic, Replica::Exactly(id), query);
         self.readers.push((device, self.list_binding_ids()));
+        self.holders.push(Holder::connect(&mut self.cluster, relay, self.group.topic));
     }
 
     fn list_binding_ids(&self) -> BTreeSet<EventId> {
@@ -116,16 +125,45 @@ impl Run {
         let outcome = &self.cluster.devices[*device].outcomes[0];
         let has_quorum =
             outcome.coverage.replicas.len() >= Quorums::for_set_size(REPLICA_COUNT).read;
-        if let Some(Answer::Read { envelopes, .. }) = outcome.answer.as_ref().filter(|_| has_quorum)
-        {
-            let envelopes = envelopes.expand().unwrap().into_iter();
-            let ids = envelopes.map(|bytes| Envelope::parse(bytes).unwrap().id()).collect();
+        if let Some(ids) = self.list_read_ids(*device).filter(|_| has_quorum) {
             assert!(
                 binding_ids.is_subset(&ids),
                 "seed {seed}: read {index} misses a binding event"
             );
         }
         has_quorum
+    }
+
+    fn list_read_ids(&self, device: DeviceIndex) -> Option<BTreeSet<EventId>> {
+        let Some(Answer::Read { envelopes, .. }) = &self.cluster.devices[device].outcomes[0].answer
+        else {
+            return None;
+        };
+        let envelopes = envelopes.expand().unwrap().into_iter();
+        Some(envelopes.map(|bytes| Envelope::parse(bytes).unwrap().id()).collect())
+    }
+
+    /// Checks each lease by its count, and by its events if a read has had the same fingerprint.
+    /// Returns the number of the latter.
+    fn check_leases(&self, seed: u64) -> usize {
+        let sets = self.readers.iter().filter_map(|(device, _)| self.list_read_ids(*device));
+        let sets = sets.map(|ids| (ids.iter().copied().sum::<Digest>().to_fingerprint().hash, ids));
+        let (sets, mut checked_count) = (BTreeMap::from_iter(sets), 0);
+        for (time, fingerprint) in self.holders.iter().flat_map(|it| it.list_leases(&self.cluster))
+        {
+            let Some((_, binding_ids)) = self.binding_history.iter().rfind(|it| it.0 <= time)
+            else {
+                continue;
+            };
+            let ids = sets.get(&fingerprint.hash);
+            assert!(
+                fingerprint.count as usize >= binding_ids.len() + self.group.control_events.len()
+                    && ids.is_none_or(|ids| binding_ids.is_subset(ids)),
+                "seed {seed}: the lease of {time:?} misses a binding event"
+            );
+            checked_count += usize::from(ids.is_some());
+        }
+        checked_count
     }
 }
 
@@ -151,6 +189,11 @@ fn read_quorum_has_every_binding_event_and_returns_after_healing() {
                 "seed {seed}: no quorum after healing"
             );
             quorum_count += usize::from(has_quorum);
+        }
+        let lease_count = run.check_leases(seed);
+        assert!(lease_count > 10, "seed {seed}: {lease_count} leases");
+        for holder in &run.holders[first_healed_index..] {
+            assert_ne!(holder.list_leases(&run.cluster), [], "seed {seed}: no lease after healing");
         }
         binding_count += run.list_binding_ids().len();
     }

@@ -35,6 +35,7 @@ impl Client {
         }
         let is_downloading = |topic| self.reconciler.has_differences(topic, Class::Control);
         self.confirmations.advance(store, is_downloading, now);
+        self.apply_leases(store)?;
         self.refresh_awaited_topics(store, now);
         let is_caught_up = self.links.edge().is_some() && self.reconciler.is_caught_up();
         if is_caught_up && !self.is_caught_up {
@@ -74,7 +75,8 @@ impl Client {
                     if class == Class::Control {
                         let (key, timeout) =
                             ((topic, path), timeout + self.estimate_subscription_time(now));
-                        if quorum_time.is_some() {
+                        if let Some(time) = quorum_time {
+                            self.leases.record_quorum_read(topic, time);
                             self.confirmations.record_quorum(store, topic);
                         }
                         self.freshness.record_round(store, key, quorum_time, timeout, now);

@@ -42,6 +42,13 @@ impl Client {
                 self.handle_subscription_limit(connection, limit as usize, now)
             }
             (RelayFrame::Echo(number), _) => self.links.handle_echo(connection, number, now),
+            (RelayFrame::LeaseTerms(terms), _) => {
+                self.leases.handle_terms(connection, terms, &self.subscriptions)
+            }
+            (RelayFrame::Lease(lease), _) => {
+                let link = self.links.get(connection);
+                link.inspect(|link| self.leases.handle_lease(connection, lease, link, now));
+            }
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)
             }

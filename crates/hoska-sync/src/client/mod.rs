@@ -6,6 +6,7 @@ mod directories;
 mod frames;
 mod gaps;
 mod gateway;
+mod leases;
 mod preconditions;
 mod requests;
 mod sealing;
@@ -31,6 +32,7 @@ use crate::confirmations::Confirmations;
 use crate::downloads::Downloads;
 use crate::freshness::Freshness;
 use crate::history::History;
+use crate::leases::Leases;
 use crate::links::Links;
 use crate::lookups::Lookups;
 use crate::publisher::Publisher;
@@ -84,6 +86,9 @@ pub struct Client {
     reconciler: Reconciler,
     confirmations: Confirmations,
     freshness: Freshness,
+    leases: Leases,
+    /// Until when the device holds leases in low-power mode.
+    activity_end_time: Time,
     outage: Option<Outage>,
     /// Until when at most the edge only announces events, and only control events are downloaded.
     pause_end_time: Option<Time>,
@@ -133,6 +138,8 @@ impl Client {
             reconciler: Reconciler::new(directory, MAX_QUERY_COUNT, StdRng::from_rng(&mut rng)),
             confirmations: Confirmations::default(),
             freshness: Freshness::default(),
+            leases: Leases::default(),
+            activity_end_time: Time::ZERO,
             outage: None,
             pause_end_time: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),
@@ -356,6 +363,7 @@ impl Client {
             let arrivals = std::mem::take(&mut self.arrivals);
             self.reconciler.check_pages(store, now)?;
             self.reconciler.record_arrivals(&arrivals);
+            self.leases.record_arrivals(&arrivals);
             self.commit_arrivals(store, arrivals, now)?;
         }
         if self.store_retry_time.is_some() {
@@ -452,6 +460,7 @@ impl Client {
     fn restart_downloads(&mut self, store: &mut impl SyncStore, error: &Error, now: Time) {
         self.record_store_error(error);
         self.mark_unsynced(store);
+        self.leases.reset_topics(|_| true);
         self.store_retry_time.get_or_insert(now + STORE_RETRY_DELAY);
         self.reconciler.restart_rounds(|_| true, &SYNCED_CLASSES);
     }

@@ -142,11 +142,6 @@ impl Client {
             topics.insert(store.get_inbox());
         }
         self.freshness.advance(store, &mut self.reconciler, &self.links, &topics, now);
-        // A batch can be loaded after one step, and be saved before the next.
-        let saved_topics = std::mem::take(&mut self.publisher.saved_topics);
-        let is_publishing =
-            |topic| saved_topics.contains(&topic) || self.publisher.has_active_batch(topic);
-        self.freshness.renew_topics(store, &mut self.reconciler, is_publishing);
     }
 
     /// Returns how much longer the subscriptions of a new edge may occupy a slow uplink, and so keep

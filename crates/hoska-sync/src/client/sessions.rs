@@ -34,6 +34,7 @@ impl Client {
             self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
             self.confirmations.reset_topic(store, topic);
             self.freshness.reset_topic(store, topic);
+            self.leases.reset_topics(|other| other == topic);
             self.is_caught_up = false;
         }
         for topic in changes.imported_topics {
@@ -102,6 +103,7 @@ impl Client {
             if !self.subscriptions.is_subscribed(old.topic) {
                 self.confirmations.reset_topic(store, old.topic);
                 self.freshness.reset_topic(store, old.topic);
+                self.leases.reset_topics(|other| other == old.topic);
                 self.sessions.values_mut().for_each(|session| session.forget_versions(old.topic));
             }
         }
@@ -125,6 +127,7 @@ impl Client {
             // A relay that has failed may have lost messages, which only a round shows.
             self.reconciler.unblock_messages();
         }
+        self.request_leases(store, now);
         let is_backed_up = |id| self.publisher.is_backed_up(id) || self.downloads.is_blocked(id);
         let routes = self.links.list_routes(is_backed_up, now);
         self.sessions.retain(|id, _| routes.iter().any(|route| route.connection == *id));

@@ -1,7 +1,8 @@
 //! Decides how often each connection proves that it is alive.
 //!
 //! While events flow, the edge is never quiet for long. On an idle device, the standby's first
-//! announcement reveals a silent edge, so only the standby has to be checked within seconds.
+//! announcement reveals a silent edge, so heartbeats only have to reveal the loss of both. The leases
+//! of the two connections serve for that in turn. See `journal/idle-connections.md`.
 
 use std::time::Duration;
 
@@ -11,13 +12,12 @@ use crate::{ConnectionId, Time};
 
 /// The edge's interval for a few seconds after any other frame.
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(800);
-/// The interval of an idle edge and of listeners. It leaves time to replace a silent edge while the
-/// standby omits events.
-const IDLE_INTERVAL: Duration = Duration::from_millis(8500);
-/// The device pings its standby, or a lone edge, after this silence. A heartbeat would still arrive
-/// once if only the device's packets are lost. It leaves time to reconnect over 2G.
-pub(super) const PING_INTERVAL: Duration = Duration::from_secs(5);
-/// In low-power mode the others send no heartbeats, and are pinged with the standby this often.
+/// The interval of an idle connection, which its leases precede. It leaves time to replace a silent
+/// one while the other omits events.
+const IDLE_INTERVAL: Duration = Duration::from_millis(8600);
+/// The longest time without a frame on any connection. It leaves time to reconnect over 2G.
+pub(super) const MAX_IDLE_SILENCE: Duration = Duration::from_secs(5);
+/// The interval of all connections but the standby in low-power mode.
 const LOW_POWER_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Links {
@@ -53,10 +53,15 @@ impl Links {
 
     /// Follows the roles and the power mode. Each change also checks that connection at once.
     pub(super) fn update_intervals(&mut self, now: Time) {
-        let (edge, pinged) = (self.edge(), self.get_pinged_connection());
+        let (edge, standby) = (self.edge(), self.standby());
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_established()) {
-            let is_pinged = self.is_low_power || pinged == Some(*connection);
-            let idle_interval = if is_pinged { 2 * LOW_POWER_INTERVAL } else { IDLE_INTERVAL };
+            let is_last = standby.or(edge) == Some(*connection);
+            let idle_interval = match self.is_low_power {
+                _ if is_last && standby.is_none() => MAX_IDLE_SILENCE,
+                true if is_last => MAX_IDLE_SILENCE,
+                true => LOW_POWER_INTERVAL,
+                false => IDLE_INTERVAL,
+            };
             let interval = if edge == Some(*connection) { ACTIVE_INTERVAL } else { idle_interval };
             if link.intervals != [interval, idle_interval] {
                 link.request_heartbeats([interval, idle_interval], now);
@@ -65,36 +70,46 @@ impl Links {
     }
 
     pub(super) fn send_pings(&mut self, now: Time) {
-        let is_overdue = |link: &Link| !link.is_pinged() && now >= link.get_silence_time();
+        let is_overdue = |link: &Link| get_overdue_time(link).is_some_and(|time| now >= time);
         // The cause of one silence may be the device's own link.
         let is_any_overdue = self.iter_subscribed().any(|(_, link)| is_overdue(link));
-        let due = self.get_keepalive_ping().filter(|(_, time)| now >= *time).map(|(id, _)| id);
+        let due = self.get_interleaving_ping().filter(|(_, time)| now >= *time).map(|(id, _)| id);
         for (&connection, link) in &mut self.links {
             if is_overdue(link)
                 || due == Some(connection)
                 || link.get_request_ping_time().is_some_and(|time| now >= time)
                 || (is_any_overdue && link.is_idle())
-                || (due.is_some() && now >= link.last_progress + LOW_POWER_INTERVAL)
             {
                 link.send_ping(now);
             }
         }
     }
 
-    /// Returns the next ping of an idle connection, and its time.
+    /// Returns the next ping of a subscribed connection, and its time.
     pub(super) fn get_idle_ping(&self) -> Option<(ConnectionId, Time)> {
-        let links = self.iter_subscribed();
-        let pings = links.filter_map(|(id, link)| Some((id, link.get_request_ping_time()?)));
-        pings.chain(self.get_keepalive_ping()).min_by_key(|(_, time)| *time)
+        let pings = self.iter_subscribed().flat_map(|(id, link)| {
+            let times = [link.get_request_ping_time(), get_overdue_time(link)];
+            times.into_iter().flatten().map(move |time| (id, time))
+        });
+        pings.chain(self.get_interleaving_ping()).min_by_key(|(_, time)| *time)
     }
 
-    fn get_pinged_connection(&self) -> Option<ConnectionId> {
-        self.standby().or(self.edge())
+    /// Returns the connection that has been quiet the longest, and when to ping it, if no frame is
+    /// promised soon enough. The response moves its leases to the middle of the other's interval.
+    fn get_interleaving_ping(&self) -> Option<(ConnectionId, Time)> {
+        let links = || self.iter_subscribed();
+        let unpinged_links = links().filter(|(_, link)| !link.is_pinged());
+        let (connection, _) = unpinged_links.min_by_key(|(_, link)| link.last_progress)?;
+        let last_progress = links().map(|(_, link)| link.last_progress).max()?;
+        let next_time =
+            links().map(|(_, link)| link.get_heartbeat_time() - link.queue_delay).min()?;
+        (next_time > last_progress + MAX_IDLE_SILENCE)
+            .then_some((connection, last_progress + IDLE_INTERVAL / 2))
     }
+}
 
-    fn get_keepalive_ping(&self) -> Option<(ConnectionId, Time)> {
-        let connection = self.get_pinged_connection()?;
-        let link = self.get(connection).filter(|link| !link.is_pinged())?;
-        Some((connection, link.last_progress + PING_INTERVAL))
-    }
+/// Returns when a late heartbeat causes pings. Earlier lateness extends the wait for their responses only.
+fn get_overdue_time(link: &Link) -> Option<Time> {
+    let is_awaited = !link.is_pinged() && link.has_heartbeats();
+    is_awaited.then(|| link.get_heartbeat_time() + link.get_base_timeout())
 }

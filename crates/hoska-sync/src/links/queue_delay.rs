@@ -9,7 +9,7 @@ use std::time::Duration;
 use hoska_wire::frame::DeviceFrame;
 
 use super::Links;
-use super::heartbeats::PING_INTERVAL;
+use super::heartbeats::MAX_IDLE_SILENCE;
 use crate::store::MAX_SYNC_AGE;
 use crate::{ConnectionId, Time};
 
@@ -47,8 +47,8 @@ impl Links {
         let Some(echo_time) = meter.echo_time.take() else { return };
         let delay = now.saturating_sub(echo_time + link.get_bounded_round_trip());
         meter.samples = [meter.samples[1], delay];
-        // Every packet that a full buffer drops blocks its connection, so it travels with the ping.
-        self.set_queue_delay(delay, now + PING_INTERVAL);
+        // Every packet that a full buffer drops blocks its connection, so measurements are rare.
+        self.set_queue_delay(delay, now + MAX_IDLE_SILENCE);
     }
 
     /// Call it before the link of `connection` receives bytes.

@@ -67,8 +67,6 @@ pub(super) struct Publisher {
     pub imported_topics: BTreeSet<Topic>,
     /// The repairs of those topics that have got two receipts, until the client takes them.
     pub saved_imports: Vec<(Topic, Vec<EventId>)>,
-    /// The topics of the batches that were saved since the client has last taken this.
-    pub saved_topics: BTreeSet<Topic>,
     /// When to continue, if this dispatch has loaded or skipped its share.
     resume_time: Option<Time>,
     reports: Vec<UploadReport>,
@@ -106,7 +104,6 @@ impl Publisher {
             unblocked_topics: BTreeSet::new(),
             imported_topics: BTreeSet::new(),
             saved_imports: Vec::new(),
-            saved_topics: BTreeSet::new(),
             resume_time: None,
             reports: Vec::new(),
             first_report_time: None,
@@ -139,10 +136,6 @@ impl Publisher {
     pub fn is_publishing(&self, topic: Topic) -> bool {
         let has_backlog = self.is_repairing() || self.cursors.iter().any(|cursor| cursor.has_more);
         self.table.is_active() && (has_backlog || self.table.has_active_batch(topic))
-    }
-
-    pub fn has_active_batch(&self, topic: Topic) -> bool {
-        self.table.has_active_batch(topic)
     }
 
     /// Returns whether a publish is overdue or refused, or has found no path with room.

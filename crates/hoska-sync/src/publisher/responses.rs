@@ -62,7 +62,6 @@ impl Publisher {
             self.reports.extend(batch.take_report(None));
         }
         if is_saved {
-            self.saved_topics.insert(topic);
             let has_imports = key.is_optional() && self.imported_topics.contains(&topic);
             if has_imports {
                 self.saved_imports

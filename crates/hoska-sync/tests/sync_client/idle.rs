@@ -8,11 +8,6 @@ use crate::faulty_relays::omit_live_events;
 use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, World};
 
-/// An IPv4 header and a TCP header with timestamps.
-const PACKET_OVERHEAD: usize = 52;
-/// A TLS record's header, content type and tag, and a frame's length.
-const FRAME_OVERHEAD: usize = 22 + 3;
-
 /// Returns a world with a sender, and an idle member that has another edge.
 fn start_world(profile: LinkProfile, idle_time: Duration) -> (World, History, [usize; 2]) {
     let (mut world, history) = (World::new(6), History::new(1, 10));
@@ -32,21 +27,16 @@ fn iter_idle_times() -> impl Iterator<Item = Duration> {
 
 #[test]
 fn idle_device_in_fifty_groups_stays_within_its_hourly_traffic() {
-    for (is_low_power, max_length) in [(false, 210_000), (true, 165_000)] {
+    for (is_low_power, max_length) in [(false, 120_000), (true, 105_000)] {
         let mut world = World::new(3);
         let topics = Vec::from_iter((0..50).map(|seed| History::new(seed, 0).topic));
         let device = world.add_device(LinkProfile::SLOW, &topics);
         world.run_for(PROMISE);
         world.set_low_power(device, is_low_power);
         world.run_for(3 * PROMISE);
-        world.traffic.clear();
+        (world.ip_length, world.traffic) = Default::default();
         world.run_for(Duration::from_mins(10));
-        // Each frame is a packet, and each from a relay is acknowledged by another.
-        let packet_count: usize = world.traffic.values().map(|(count, _)| count).sum();
-        let frame_length: usize = world.traffic.values().map(|(_, length)| length).sum();
-        let length = packet_count * (PACKET_OVERHEAD + FRAME_OVERHEAD)
-            + frame_length
-            + world.traffic["Idle"].0 * PACKET_OVERHEAD;
+        let length = world.ip_length;
         println!("is_low_power {is_low_power}: {} bytes per hour", 6 * length);
         assert!(6 * length <= max_length, "{:?}", world.traffic);
     }

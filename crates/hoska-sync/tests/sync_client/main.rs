@@ -8,6 +8,7 @@ mod faulty_relays;
 mod full_store;
 mod history;
 mod idle;
+mod leases;
 mod listeners;
 mod long_events;
 mod orphans;

@@ -13,7 +13,7 @@ use crate::history::History;
 use crate::world::{LinkProfile, PROMISE, TestRelay, World};
 
 /// Applies the engine's rule.
-fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
+pub fn can_seal(world: &World, device: usize, topic: Topic) -> bool {
     let store = &world.devices[device].store;
     [topic, store.get_inbox()].iter().all(|topic| {
         store.synced_topics.contains(topic)
@@ -63,25 +63,12 @@ fn start_world(profile: LinkProfile, group_count: u64) -> (World, History, [usiz
 }
 
 #[test]
-fn first_draft_of_an_idle_device_costs_one_round_trip() {
-    for profile in [LinkProfile::REFERENCE, LinkProfile::SLOW] {
-        let (mut world, history, [_, author]) = start_world(profile, 0);
-        assert!(!can_seal(&world, author, history.topic));
-        let before = world.get_connectivity(author);
-        let elapsed = seal_draft(&mut world, author, history.topic, PROMISE);
-        let after = world.get_connectivity(author);
-        let lengths =
-            [after.sent_bytes - before.sent_bytes, after.received_bytes - before.received_bytes];
-        println!("{profile:?}: {elapsed:?}, bytes up and down: {lengths:?}");
-        assert!(elapsed < 2 * profile.round_trip, "{elapsed:?}");
-    }
-}
-
-#[test]
 fn connection_that_resumes_is_compared_before_a_draft_is_sealed() {
     for stall_seconds in 3..20 {
         let (mut world, mut history, [admin, author]) = start_world(LinkProfile::SLOW, 0);
         seal_draft(&mut world, author, history.topic, PROMISE);
+        world.get_store(author).queue_uploads(&history.add_messages(1));
+        world.wait_until_saved(author, PROMISE);
         let stall = Duration::from_secs(stall_seconds);
         let end_time = world.now + stall;
         world.stall_link(author, stall);
@@ -166,8 +153,10 @@ fn removal_that_no_live_stream_has_named_binds_after_ten_seconds() {
 fn relay_that_answers_only_heartbeats_is_waited_for_until_its_timeout() {
     let (mut world, history) = (World::new(2), History::new(1, 10));
     world.add_sender(&history);
-    world.relays[1].ignore =
-        |frame| matches!(frame, DeviceFrame::Query { .. } | DeviceFrame::Compare { .. });
+    world.relays[1].ignore = |frame| {
+        use DeviceFrame::{Compare, Query, RequestLeases};
+        matches!(frame, Query { .. } | Compare { .. } | RequestLeases(_))
+    };
     let author = add_author(&mut world, LinkProfile::REFERENCE, &history, 0);
     let elapsed = seal_draft(&mut world, author, history.topic, 4 * PROMISE);
     assert!(elapsed >= 3 * PROMISE, "{elapsed:?}");
@@ -359,6 +348,9 @@ fn peers_do_not_replace_relays_behind_a_full_buffer() {
 #[should_panic(expected = "peers stand in for relays that are only slow")]
 fn peers_do_not_replace_relays_after_a_sudden_delay() {
     let (mut world, history, [_, author]) = start_world(LinkProfile::SLOW, 0);
+    // With a lease, the draft would wait for neither.
+    world.set_low_power(author, true);
+    world.run_for(PROMISE);
     world.devices[author].profile.round_trip = 2 * PROMISE;
     world.get_store(author).groups_with_drafts.insert(history.topic);
     world.run_for(MAX_SYNC_AGE);

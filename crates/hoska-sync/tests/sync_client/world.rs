@@ -20,6 +20,10 @@ use crate::history::History;
 use crate::store::MemoryStore;
 
 const SEGMENT_LENGTH: usize = 1400;
+/// An IPv4 header and a TCP header with timestamps.
+const PACKET_OVERHEAD: usize = 52;
+/// A TLS record's header, content type and tag.
+const RECORD_OVERHEAD: usize = 22;
 const RELAY_DELAY: Duration = Duration::from_millis(1);
 /// The ten-second promise.
 pub const PROMISE: Duration = Duration::from_secs(10);
@@ -119,6 +123,8 @@ pub struct World {
     pub relays: Vec<TestRelay>,
     /// The number and the bytes of the devices' frames by kind, and of their attempts as `Connect`.
     pub traffic: Traffic,
+    /// The IP bytes of the devices' connections, if each write is one packet.
+    pub ip_length: usize,
     /// How long busy edges hold back each query that is not a comparison.
     pub page_delay: Duration,
     /// The one-way delay between relays.
@@ -164,6 +170,7 @@ impl World {
             devices: Vec::new(),
             relays: Vec::new(),
             traffic: BTreeMap::new(),
+            ip_length: 0,
             page_delay: Duration::ZERO,
             relay_delay: RELAY_DELAY,
             overloaded_replica: None,
@@ -566,6 +573,7 @@ impl World {
                             RelayFrame::Refused { .. } => "Refused",
                             RelayFrame::Broadcast { .. } => "Broadcast",
                             RelayFrame::Idle => "Idle",
+                            RelayFrame::Lease(_) => "Lease",
                             RelayFrame::DigestChanged { .. } => "DigestChanged",
                             RelayFrame::Skipped(_) => "Skipped",
                             _ => "Other",
@@ -603,6 +611,9 @@ impl World {
             Endpoint::Device(..) => (0, profile.down_bytes_per_second),
             Endpoint::Relay(..) => (1, profile.up_bytes_per_second),
         };
+        // A device acknowledges a relay's packet by another, and a relay by its response.
+        let overhead = RECORD_OVERHEAD + (2 - direction) * PACKET_OVERHEAD;
+        self.ip_length += if bytes.is_empty() { 0 } else { bytes.len() + overhead };
         let mut time = self.devices[device].idle_times[direction].max(self.now);
         for segment in bytes.chunks(SEGMENT_LENGTH.max(rate as usize / 1000)) {
             time += Duration::from_secs(segment.len() as u64) / rate;

@@ -94,6 +94,11 @@ impl ReplicaServer {
         self.catch_up.count_lagging_partitions() == 0
     }
 
+    /// Returns the partitions in which this replica counts toward quorums.
+    pub fn counting_partitions(&self) -> PartitionSet {
+        self.eligibility.counting
+    }
+
     pub fn add_peer(&mut self, io: &mut Io, peer: Peer, now: Time) {
         io.workers.send_to_replica(ReplicaInput::LinkUp(peer));
         self.fallback_receipts.add_peer(peer);
