@@ -207,7 +207,7 @@ impl Link {
     /// Returns when to ping because an expected frame is late and the next heartbeat is far off.
     pub fn get_request_ping_time(&self) -> Option<Time> {
         let request_time = self.request_time.filter(|_| self.is_idle() && !self.is_pinged())?;
-        Some(request_time + self.get_timeout())
+        Some(request_time + self.get_base_timeout())
     }
 
     /// Asks for a heartbeat now and after every silence of `intervals`.
