@@ -75,6 +75,8 @@ struct TopicState {
     stored_fingerprint: Option<Fingerprint>,
     /// The latest leases of two distinct relays, newest first.
     times: [Option<(RelayId, SyncTime)>; 2],
+    /// No earlier lease counts.
+    min_time: SyncTime,
 }
 
 impl TopicState {
@@ -87,7 +89,7 @@ impl TopicState {
         let get_time = |entry: Option<(RelayId, SyncTime)>| entry.map(|(_, time)| time);
         let previous_time = get_time(self.times[relay_count - 1]);
         let entry = &mut self.times[usize::from(self.times[0].is_some_and(|it| it.0 != relay))];
-        if get_time(*entry) < Some(time) {
+        if get_time(*entry) < Some(time) && time >= self.min_time {
             *entry = Some(lease);
         }
         self.times.sort_by_key(|entry| std::cmp::Reverse(get_time(*entry)));
@@ -155,6 +157,14 @@ impl Leases {
         for ConnectionState { claims, open_topics, .. } in self.connections.values_mut() {
             open_topics.extend(claims.keys().filter(|topic| is_selected(**topic)));
         }
+    }
+
+    /// Like [`Self::reset_topics`], and counts only the leases of `topic` from `time` on.
+    pub fn restart_topic(&mut self, topic: Topic, time: SyncTime) {
+        for state in self.connections.values_mut().filter(|it| it.claims.contains_key(&topic)) {
+            state.open_topics.insert(topic);
+        }
+        self.topics.insert(topic, TopicState { min_time: time, ..TopicState::default() });
     }
 
     /// Starts, repeats or ends the request of each subscribed connection. No lease of a request from

@@ -34,7 +34,7 @@ impl Client {
             self.reconciler.restart_rounds(|other| other == topic, &SYNCED_CLASSES);
             self.confirmations.reset_topic(store, topic);
             self.freshness.reset_topic(store, topic);
-            self.leases.reset_topics(|other| other == topic);
+            self.leases.restart_topic(topic, store.read_clock());
             self.is_caught_up = false;
         }
         for topic in changes.imported_topics {

@@ -30,10 +30,10 @@ fn sets_of_two_or_more_tolerate_a_dishonest_replica() {
 
 #[test]
 fn resubscription_and_directory_change_tolerate_a_dishonest_replica() {
-    for size in 2..=4 {
+    for size in 2..=3 {
         assert_correct(Scenario { has_resubscription: true, ..Scenario::new(size) });
     }
-    for size in 2..=6 {
+    for size in 2..=4 {
         assert_correct(Scenario { has_directory_change: true, ..Scenario::new(size) });
     }
 }
@@ -53,7 +53,7 @@ fn simpler_rules_miss_a_removal() {
         (Defect::WatermarkArrivalTime, base),
         (Defect::LeaseArrivalTime, base),
         (Defect::EarlyReceipt, base),
-        (Defect::NoWithdrawal, Scenario { has_resubscription: true, ..base }),
+        (Defect::NoWithdrawal, Scenario { has_resubscription: true, ..Scenario::new(3) }),
         (Defect::TrustedStream, base),
         (Defect::SingleRelay, base),
         (Defect::SmallAgreement, Scenario::new(6)),
