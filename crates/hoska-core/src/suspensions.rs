@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 /// A longer time between two readings may have been a suspension. A false one costs a round.
 const MAX_READING_INTERVAL: Duration = Duration::from_millis(500);
-const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(300);
 
 /// A clock that includes suspensions, and marks the intervals in which nothing has read it.
 ///

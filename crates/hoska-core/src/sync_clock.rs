@@ -5,9 +5,6 @@ use std::time::{Duration, SystemTime};
 use crate::suspensions::{Reading, SuspensionDetector, measure_change};
 use hoska_sync::store::{MAX_SYNC_AGE, SyncTime};
 
-/// A device that has just compared a topic reads the clock more often, unless it is suspended.
-const MAX_READING_INTERVAL: Duration = Duration::from_secs(4);
-
 #[derive(Default)]
 pub struct SyncClock {
     time: SyncTime,
@@ -56,7 +53,6 @@ impl SyncClock {
                 (measure_change(previous, wall_time), false)
             }
         };
-        let interval = if interval > MAX_READING_INTERVAL { MAX_SYNC_AGE } else { interval };
         self.time += interval + Duration::from_nanos(1);
         if has_gap {
             self.resume_time = self.time;

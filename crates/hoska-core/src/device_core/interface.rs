@@ -32,8 +32,6 @@ pub struct CoreOptions {
     pub is_low_power: bool,
     /// Bounds the pending work of one iteration.
     pub work_budget: WorkBudget,
-    /// Leaves suspensions to [`Input::Suspension`].
-    pub has_external_detector: bool,
 }
 
 /// Pending work yields to the network at the first of these limits. The default limits only the time.
@@ -88,8 +86,6 @@ pub enum Input<'a> {
     PeerAddressAdded(&'a str),
     /// That address is no longer to be dialed.
     PeerAddressRemoved(&'a str),
-    /// The process has not run for seconds.
-    Suspension,
 }
 
 /// What the driver must do before it polls again.

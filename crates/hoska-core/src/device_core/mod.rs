@@ -48,7 +48,6 @@ pub struct DeviceCore {
     detector: SuspensionDetector,
     /// The detector's time after which the driver has missed its timeout.
     overdue_time: Option<Duration>,
-    has_external_detector: bool,
     iteration: Option<Iteration>,
     /// The calls that share the next fsync.
     group: Option<Group>,
@@ -96,9 +95,7 @@ impl DeviceCore {
     pub fn new(mut engine: Engine, options: CoreOptions) -> Self {
         let platform = engine.memory.environment.platform.clone();
         let detector = SuspensionDetector::new(platform.clone());
-        if !options.has_external_detector {
-            engine.memory.sync_clock.set_detector(detector.clone());
-        }
+        engine.memory.sync_clock.set_detector(detector.clone());
         let mut client = Client::new(&engine, options.seed);
         client.set_offline(options.is_offline);
         client.set_low_power(options.is_low_power);
@@ -110,7 +107,6 @@ impl DeviceCore {
             clock: Clock::new(platform),
             detector,
             overdue_time: None,
-            has_external_detector: options.has_external_detector,
             iteration: None,
             group: None,
             phase: None,
@@ -174,7 +170,6 @@ impl DeviceCore {
         self.follow_suspension();
         let now = self.clock.get_time();
         match (input, &mut self.peers) {
-            (Input::Suspension, _) => self.client.handle_suspension(&mut self.engine),
             (Input::RelayConnected(id), _) => self.client.handle_connected(id, now),
             (Input::Bytes(Remote::Relay, id, bytes), _) => self.client.handle_bytes(id, bytes, now),
             (Input::Closed(Remote::Relay, id, reason), _) => {
@@ -363,7 +358,8 @@ impl DeviceCore {
         ];
         self.deadline = deadlines.into_iter().flatten().min();
         self.clock.finish_step();
-        self.overdue_time = (self.get_timeout().filter(|_| !self.has_external_detector))
+        self.overdue_time = self
+            .get_timeout()
             .map(|timeout| self.detector.take_reading().time + timeout + MAX_TIMEOUT_LATENESS);
 
         let Some(Iteration { start_time, call_time }) = self.iteration else { return };

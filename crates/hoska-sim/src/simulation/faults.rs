@@ -145,9 +145,7 @@ impl Simulation {
                 node.disk.halt_after(Some(change_count));
                 held::check_states(self, device)?;
             }
-            Step::Pause(_) if node.state == ProcessState::Running => {
-                node.state = ProcessState::Paused
-            }
+            Step::Pause(_) if node.state == ProcessState::Running => node.pause(network.now),
             Step::Start(_) => node.start(network),
             Step::SetFreeSpace(_, free_bytes) => node.disk.set_free_space(free_bytes),
             Step::ResetConnections(index) => network.reset_streams(index),

@@ -20,8 +20,6 @@ use crate::scenario::{CrashKind, Node};
 /// Work takes no virtual time, so counts bound it.
 const WORK_BUDGET: WorkBudget =
     WorkBudget { duration: Duration::from_millis(20), batch_count: 4, entry_count: 2000 };
-/// The runtime reports a suspension when its process has not run for about this long.
-const MIN_SUSPENSION: Duration = Duration::from_secs(3);
 
 pub struct DeviceNode {
     pub state: ProcessState,
@@ -38,7 +36,6 @@ pub struct DeviceNode {
     pub disk: Disk,
     node: Node,
     sockets: BTreeMap<Socket, ConnectionId>,
-    last_run_time: Duration,
 }
 
 /// What a device's engine gets from outside, besides randomness.
@@ -83,7 +80,6 @@ impl DeviceNode {
             node: Node::Device(index),
             core: None,
             sockets: BTreeMap::new(),
-            last_run_time: Duration::ZERO,
         }
     }
 
@@ -125,17 +121,24 @@ impl DeviceNode {
         network.schedule_run(self.node, network.now);
     }
 
+    /// Stops the whole process, including its periodic tasks, until [`Self::start`].
+    pub fn pause(&mut self, now: Duration) {
+        self.settings.set_time(now);
+        self.state = ProcessState::Paused;
+    }
+
     pub fn start(&mut self, network: &mut Network) {
+        if self.state != ProcessState::Running {
+            self.settings.platform.postpone_tasks(network.now);
+        }
+        self.settings.set_time(network.now);
         if let Some(engine) = self.engine.take() {
             let options = CoreOptions {
                 seed: network.rng.random(),
                 work_budget: WORK_BUDGET,
-                has_external_detector: true,
                 ..CoreOptions::default()
             };
             self.core = Some(DeviceCore::new(engine, options));
-        } else if network.now >= self.last_run_time + MIN_SUSPENSION {
-            self.core.iter_mut().for_each(|core| core.handle_input(Input::Suspension));
         }
         self.state = ProcessState::Running;
         network.schedule_run(self.node, network.now);
@@ -191,7 +194,6 @@ impl DeviceNode {
         relays: &[RelayId],
     ) -> Result<Committed<()>, Error> {
         let (now, is_offline) = (network.now, self.is_offline);
-        self.last_run_time = now;
         let core = self.get_core(now);
         core.handle_command(Command::SetOffline(is_offline));
         core.handle_timeout();
