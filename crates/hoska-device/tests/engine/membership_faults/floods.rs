@@ -191,3 +191,29 @@ fn removal_binds_a_joiner_that_receives_its_key_after_the_create_event() {
 fn expired_removal_binds_a_joiner_after_a_flood_of_signed_exclusions() {
     check_removal_before_its_key_binds_joiner(2 * MAX_HELD_COUNT, 4096);
 }
+
+/// The verdict on the removal is cached by then, and its own key does not arrive again.
+#[test]
+fn removal_by_an_unknown_admin_binds_a_joiner_once_a_known_members_key_in_its_past_arrives() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let [mut carol, mut admin, mut dave, mut joiner] =
+        ["carol", "admin", "dave", "joiner"].map(Peer::create_user);
+    add_member(relay, group, &mut alice, &mut carol, Role::Member);
+    add_member(relay, group, &mut alice, &mut admin, Role::Admin);
+    let is_key = |it: &&Envelope| it.topic() == group && it.key_seal().is_some();
+    let key_id = relay.envelopes.iter().rfind(is_key).unwrap().id();
+    add_member(relay, group, &mut admin, &mut dave, Role::Member);
+    admin.remove(group, &mut mallory);
+    relay.connect(&mut [&mut admin]);
+    bob.add_members(group, &[joiner.get_contact()], Role::Member).unwrap();
+    upload_export(relay, &mut bob);
+
+    let (mut envelopes, key) = withhold(relay.envelopes.clone(), key_id);
+    let topics = [group, joiner.get_inbox()];
+    envelopes.retain(|it| topics.contains(&it.topic()));
+    joiner.deliver(envelopes);
+    assert_eq!(joiner.get_group(group).unwrap().blocked_by, []);
+    joiner.deliver(vec![key]);
+    assert_eq!(joiner.get_group(group).unwrap().blocked_by, [alice.get_user_id()]);
+}
