@@ -50,6 +50,30 @@ testEachScreen("a group waits for relays, or labels what it sends without", asyn
   await findRow(page, "Secret").getByText("Sent without a check for removals").waitFor();
 });
 
+testEachScreen(
+  "a member sends without relays once it accepts the end of a hold",
+  async (fixture) => {
+    const { amina, bao, groupId } = await fixture.startGroup();
+    for (const unsynced_sealing of ["hold", "allow"]) {
+      await amina.call("PUT", `groups/${groupId}/unsynced-sealing`, { unsynced_sealing });
+    }
+    await bao.importFrom(amina);
+    const page = await openConversationPage(fixture, bao);
+    await sendText(page, "Secret");
+    await amina.importFrom(bao);
+    assert.deepEqual(await listTexts(amina, groupId), []);
+
+    await clickButton(page, "Review");
+    await page.getByRole("dialog").getByText("possibly by an admin who has been removed").waitFor();
+    await clickButton(page, "Accept the switch");
+    const confirmation = page.getByRole("dialog").filter({ hasText: "Accept the switch?" });
+    await confirmation.getByRole("button", { name: "Accept the switch" }).click();
+    await confirmation.waitFor({ state: "detached" });
+    await amina.importFrom(bao);
+    assert.deepEqual(await listTexts(amina, groupId), ["Secret"]);
+  },
+);
+
 testEachScreen("a removed creator who is back is left out of the successor", async (fixture) => {
   const { amina, bao, carlos, groupId } = await fixture.startGroup();
   const phone = await fixture.startDevice(null, { isOffline: true });
