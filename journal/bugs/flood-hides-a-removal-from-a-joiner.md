@@ -44,4 +44,6 @@ The bound protected little. Whoever has the proof key can also author valid back
 evaluated, and the only bound is the disk, at which the device refuses input. A row without a guarantor is judged again when a control event is applied, when its key arrives, or when another
 row gains a guarantor. A former member's flood of proofs therefore costs one verdict per event, and one pass over all rows per applied control event. That pass holds the proofs in memory. It was not timed.
 
-**Tests.** `membership_faults/floods.rs`.
+The announcements of earlier releases had the same kind of bound: 4,096 of them displaced the one that named a removal. They stay too now, and each sealing check reads the group's rows.
+
+**Tests.** `membership_faults/floods.rs`, and `announced_key_of_an_earlier_release_blocks_after_a_flood_of_announcements`.

@@ -12,8 +12,6 @@ use super::unopened_events::BlockingEvent;
 use crate::transaction::{ConditionKind, Transaction};
 use hoska_base::Error;
 
-/// A group keeps this many of the newest announcements by live devices, and as many by others.
-const MAX_ANNOUNCEMENT_COUNT: usize = 4096;
 const EXCLUSION: u8 = AnnouncementKind::Exclusion as u8;
 const PROMOTION: u8 = AnnouncementKind::Promotion as u8;
 const REVOCATION: u8 = AnnouncementKind::Revocation as u8;
@@ -43,6 +41,7 @@ impl Transaction<'_> {
     }
 
     /// Stores the announcement in the notice `envelope` of `group`. It can arrive before its event.
+    /// No row is evicted, because a flood could then hide a removal. The notices are kept anyway.
     pub fn read_announcement(&mut self, group: &Group, envelope: &Envelope) -> Result<(), Error> {
         let Some((device, Announcement { id, kind, log })) = group.open_announcement(envelope)
         else {
@@ -56,11 +55,6 @@ impl Transaction<'_> {
         self.gate.execute(
             "INSERT OR IGNORE INTO announcements VALUES (?, ?, ?, ?, ?, ?, ?, 0)",
             (topic.0, id.0, kind as u8, user.0, device.0, envelope.id().0, is_live),
-        )?;
-        self.gate.execute(
-            "DELETE FROM announcements WHERE rowid IN (SELECT rowid FROM announcements
-             WHERE topic = ? AND was_live = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)",
-            (topic.0, is_live, MAX_ANNOUNCEMENT_COUNT),
         )?;
         self.changed_groups.extend(self.gate.get_state(id)?.map(|_| topic));
         Ok(())
@@ -92,8 +86,8 @@ impl Transaction<'_> {
 
     /// Looks up the users of unchecked grants, which binds what this device seals next.
     pub(crate) fn apply_announcements(&mut self, group: &Group) -> Result<(), Error> {
-        for StoredAnnouncement { id, kind, sender, .. } in self.list_announcements(group.id())? {
-            if kind == UNCHECKED_GRANT && group.is_authored_by(id, sender.device) {
+        for StoredAnnouncement { id, sender, .. } in self.list_announcements(group.id(), true)? {
+            if group.is_authored_by(id, sender.device) {
                 let update = "UPDATE announcements SET is_handled = 1 WHERE topic = ? AND id = ?";
                 self.gate.execute(update, (group.id().0, id.0))?;
                 self.check_unconfirmed_grant(group, id)?;
@@ -182,7 +176,7 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
     ) -> Result<Vec<StoredAnnouncement>, Error> {
-        let (announcements, mut unopened) = (self.list_announcements(topic)?, Vec::new());
+        let (announcements, mut unopened) = (self.list_announcements(topic, false)?, Vec::new());
         if announcements.is_empty() {
             return Ok(unopened);
         }
@@ -191,9 +185,7 @@ impl Transaction<'_> {
         );
         let dismissed_keys =
             self.find_group(topic)?.map(|it| it.collect_dismissed_keys()).unwrap_or_default();
-        let is_counted = |it: &StoredAnnouncement| {
-            it.kind != UNCHECKED_GRANT && !dismissed_keys.contains(&it.id)
-        };
+        let is_counted = |it: &StoredAnnouncement| !dismissed_keys.contains(&it.id);
         for announcement in announcements.into_iter().filter(is_counted) {
             if key_ids.contains(&announcement.id)
                 || (self.gate.get_state(announcement.id)? == Some(State::Expired)
@@ -205,10 +197,16 @@ impl Transaction<'_> {
         Ok(unopened)
     }
 
-    fn list_announcements(&self, topic: Topic) -> Result<Vec<StoredAnnouncement>, Error> {
+    /// Lists the announcements of unchecked grants, or else those of held and expired keys.
+    fn list_announcements(
+        &self,
+        topic: Topic,
+        are_grants: bool,
+    ) -> Result<Vec<StoredAnnouncement>, Error> {
         let query = "SELECT id, kind, user, device, notice FROM announcements
-                     WHERE topic = ? AND NOT is_handled";
-        Ok(self.gate.query_all(query, [topic.0], |row| {
+                     WHERE topic = ?1 AND NOT is_handled AND (kind = ?2) = ?3
+                     AND (?3 OR EXISTS (SELECT 1 FROM gate_held WHERE gate_held.id = announcements.id))";
+        Ok(self.gate.query_all(query, (topic.0, UNCHECKED_GRANT, are_grants), |row| {
             let (id, kind, user, device, notice_id) = row.try_into()?;
             let sender = Author { user: UserId(user), device: DeviceId(device) };
             Ok(StoredAnnouncement { id: EventId(id), kind, sender, notice_id: EventId(notice_id) })

@@ -310,3 +310,22 @@ fn announced_key_of_an_earlier_release_blocks_until_it_is_dismissed() {
     relay.connect(&mut [&mut bob]);
     assert_eq!(bob.get_texts(group), ["help"]);
 }
+
+#[test]
+fn announced_key_of_an_earlier_release_blocks_after_a_flood_of_announcements() {
+    let relay = &mut Relay::default();
+    let (group, [mut alice, mut bob, mut mallory]) = create_group_with_two_admins(relay);
+    let [key, announcement] = build_announced_key(relay, group, &mut alice);
+    bob.deliver(vec![key.clone(), announcement]);
+    let (secrets, rng) = (mallory.read_secrets(), &mut StdRng::seed_from_u64(0));
+    let (state, ..) = open_first_events(relay, group, &mut mallory);
+    let hoska_group::Contact { log, .. } = mallory.get_contact().parse().unwrap();
+    let local = LocalDevice { secrets: &secrets, log: &log, defers_invitations: false };
+    let announce_key = |index: u32| {
+        let id = EventId([index.to_be_bytes(); 8].concat().try_into().unwrap());
+        let announcement = Announcement::new(local, id, AnnouncementKind::Exclusion);
+        state.seal_announcement(&secrets, announcement, rng).unwrap()
+    };
+    bob.deliver((0..4096).map(announce_key).collect());
+    assert_eq!(list_unopened_keys(&mut bob, group), [key.id()]);
+}
