@@ -57,6 +57,9 @@ pub struct LatencyOptions {
 
 pub async fn run_baseline(directory: &Path) -> Result<()> {
     let create_directory = || tempfile::tempdir_in(directory);
+    let text = include_str!("../../../scenarios/idle-senders.toml");
+    let (scenario, layout) = (Scenario::parse(text, &Overrides::default())?, Layout::build_local());
+    run_fleet(scenario, &layout, create_directory()?.path(), None, "failover ").await?;
     run_latency(&Parser::parse_from([""]), create_directory()?.path()).await?;
     unblock::run(&Parser::parse_from([""]), create_directory()?.path()).await?;
     catch_up::run(&Parser::parse_from([""]), create_directory()?.path()).await
@@ -74,7 +77,7 @@ pub async fn run_latency(options: &LatencyOptions, directory: &Path) -> Result<(
         traffic = {{ messages_per_second = {messages_per_second}, text_bytes = [170, 170] }}"
     );
     let scenario = Scenario::parse(&text, &Overrides::default())?;
-    run_fleet(scenario, &Layout::build_local(), directory, None).await
+    run_fleet(scenario, &Layout::build_local(), directory, None, "").await
 }
 
 /// Loads the scenario and returns its run. Threads that start earlier stay outside its namespace.
@@ -88,7 +91,7 @@ pub fn prepare_scenario(
     if scenario.packets.is_some() {
         unshare_network()?;
     }
-    Ok(async move { run_fleet(scenario, &layout, directory, output.as_deref()).await })
+    Ok(async move { run_fleet(scenario, &layout, directory, output.as_deref(), "").await })
 }
 
 /// Runs this node. Node 0 then merges the measurements of all nodes and reports them.
@@ -97,6 +100,7 @@ async fn run_fleet(
     layout: &Layout,
     directory: &Path,
     output: Option<&Path>,
+    line_prefix: &str,
 ) -> Result<()> {
     let phase_log = PhaseLog::start();
     let schedule = Arc::new(Schedule::derive(scenario));
@@ -111,7 +115,7 @@ async fn run_fleet(
     let Some(server) = server else { return Ok(()) };
     let merged = all_measurements.into_iter().fold(Measurements::default(), Measurements::merge);
     let report = Report::new(&schedule, merged, layout.node_count);
-    print!("{report}");
+    report.to_string().lines().for_each(|line| println!("{line_prefix}{line}"));
     output.map(|directory| report.write_files(directory)).transpose()?;
     // The other nodes still need the hub for the end of the last round.
     server.await?;

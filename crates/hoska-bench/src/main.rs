@@ -57,7 +57,7 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Print send-to-apply latency, unblock rate and catch-up rate for fixed workloads
+    /// Print send-to-apply latency with and without a failover, unblock rate and catch-up rate for fixed workloads
     Baseline,
     /// Measure send-to-apply latency in a small fleet with unshaped links
     Latency(commands::LatencyOptions),

@@ -104,6 +104,12 @@ pub struct Arrival {
     pub read_time: Micros,
 }
 
+impl Arrival {
+    pub fn count_from(self, origin: Micros) -> Self {
+        Self { socket_time: self.socket_time - origin, read_time: self.read_time - origin, ..self }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShownMessage {
     pub send: SendIndex,

@@ -138,6 +138,19 @@ fn light_clients_receive_every_message() {
 }
 
 #[test]
+fn storeless_clients_receive_every_message_while_relays_fail() {
+    let output = tempfile::tempdir().unwrap();
+    let timeline = "[{at_s=1,action='pause_relay',relay=0},\
+                    {at_s=2,duration_s=1,action='kill_relay',relay=1}]";
+    let options = format!("--set clients=storeless --set relays.count=6 --set timeline={timeline}");
+    finish_command(start_command(&format!("{SMOKE} {options}"), Some(output.path())));
+    let report = read_report(output.path());
+    assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+    assert_eq!(report["latency_ms"]["missing_count"], 0);
+    assert!(report["windows"][0]["connections_per_device"].as_f64().unwrap() > 1.5);
+}
+
+#[test]
 fn device_benchmarks_verify_their_results() {
     for arguments in [
         "unblock --messages 600 --rotations 6 --orphans 1000",

@@ -14,6 +14,8 @@ pub mod driver {
         Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
     };
     pub use hoska_unix::UnixPlatform;
+
+    pub use crate::runtime::RelaySockets;
 }
 
 /// The values that applications pass to a device and get from it.

@@ -74,7 +74,7 @@ impl Checker<'_> {
         let apply_times = check.check_feed(&feed);
         check.check_deliveries(&feed, &apply_times);
         check.record_send_delays(&apply_times);
-        check.count_connections();
+        check.measurements.count_connections(schedule, clock, record);
         check.check_final_state(&feed);
         check.measurements
     }

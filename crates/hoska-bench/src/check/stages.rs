@@ -4,9 +4,9 @@ use std::collections::HashSet;
 
 use super::DeviceCheck;
 use super::feed::TimedEntry;
-use crate::clock::{Micros, to_micros};
-use crate::record::{Arrival, Entry};
-use crate::report::DeliverySample;
+use crate::clock::{Micros, RunClock, to_micros};
+use crate::record::{Entry, Record};
+use crate::report::{DeliverySample, Measurements};
 use crate::schedule::{Schedule, SendIndex};
 
 /// About this many deliveries of a run are sampled.
@@ -33,32 +33,30 @@ impl DeviceCheck<'_> {
             let Some(send) = send else { continue };
             let scheduled_time = self.schedule.get_send(send).time;
             let origin = self.clock.origin + scheduled_time;
-            let arrival = entry.arrival.map(|it| Arrival {
-                socket_time: it.socket_time - origin,
-                read_time: it.read_time - origin,
-                ..it
-            });
+            let arrival = entry.arrival.map(|it| it.count_from(origin));
             let (device, applied) = (self.device, time - scheduled_time);
             let sample = DeliverySample { send, device, arrival, applied };
             self.measurements.stages.deliveries.push(sample);
         }
     }
+}
 
-    /// Counts the connections that were opened in each window, and those open at its end.
-    pub(super) fn count_connections(&mut self) {
-        let scenario = &self.schedule.scenario;
+impl Measurements {
+    /// Counts the connections of one device that were opened in each window, and those open at its end.
+    pub fn count_connections(&mut self, schedule: &Schedule, clock: RunClock, record: &Record) {
+        let scenario = &schedule.scenario;
         // The number of open connections after each change. A restarted process has none.
         let mut counts = Vec::new();
-        for entries in self.record {
+        for entries in record {
             let mut open_count = 0_u64;
             for entry in entries {
                 let (time, change) = match *entry {
-                    Entry::Connected { time } => (time - self.clock.origin, 1),
-                    Entry::Disconnected { time } => (time - self.clock.origin, -1),
+                    Entry::Connected { time } => (time - clock.origin, 1),
+                    Entry::Disconnected { time } => (time - clock.origin, -1),
                     _ => continue,
                 };
                 if change > 0 && (0..to_micros(scenario.duration_s)).contains(&time) {
-                    self.measurements.get_window(self.schedule.get_window(time)).dial_count += 1;
+                    self.get_window(schedule.get_window(time)).dial_count += 1;
                 }
                 open_count = open_count.saturating_add_signed(change);
                 counts.push((time, open_count));
@@ -67,7 +65,7 @@ impl DeviceCheck<'_> {
         for index in 0..scenario.get_window_count() {
             let end = to_micros(((index + 1) as f64 * scenario.window_s).min(scenario.duration_s));
             let last = counts[..counts.partition_point(|&(time, _)| time < end)].last();
-            self.measurements.get_window(index).connection_count += last.map_or(0, |it| it.1);
+            self.get_window(index).connection_count += last.map_or(0, |it| it.1);
         }
     }
 }

@@ -96,7 +96,7 @@ impl Connector for Link {
 
 impl Link {
     /// Creates a link that runs on the current runtime.
-    pub fn new(profile: LinkProfile, has_packets: bool, relay_addresses: &[String]) -> Self {
+    pub fn new(profile: LinkProfile, has_packets: bool, relay_addresses: Arc<[String]>) -> Self {
         Self {
             has_packets,
             round_trip: profile.down_delay + profile.up_delay,
@@ -107,7 +107,7 @@ impl Link {
             is_up: watch::Sender::new(true),
             separations: Arc::default(),
             runtime: Handle::current(),
-            relay_addresses: relay_addresses.into(),
+            relay_addresses,
             activity: Activity::default(),
         }
     }

@@ -24,14 +24,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::UnixStream;
 use tokio::sync::Notify;
 
-pub use link::{LinkProfile, Separation};
+pub use link::{Link, LinkProfile, Separation};
 
 use crate::channel::{read_message, write_message};
 use crate::clock::{Micros, RunClock, get_time, sleep_until};
 use crate::record::{Entry, RecordWriter};
 use crate::schedule::{GroupIndex, SendIndex};
 use commits::CommitTimes;
-use link::Link;
 use observer::KnownGroup;
 use plan::{DevicePlan, Operation, Phase, Progress, is_save_timed};
 use queued_changes::PendingChange;
@@ -78,7 +77,7 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         move || if is_ahead { SystemTime::now() + offset } else { SystemTime::now() - offset };
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
-    let link = Link::new(plan.link, plan.namespace.is_some(), &plan.relay_addresses);
+    let link = Link::new(plan.link, plan.namespace.is_some(), plan.relay_addresses[..].into());
     let options = DeviceOptions {
         connector: Arc::new(link.clone()),
         low_power: plan.low_power,

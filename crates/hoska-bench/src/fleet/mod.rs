@@ -46,7 +46,7 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
     }
     let (relays, access) = RelayHost::start(node).await?;
     node.phase_log.finish_phase("starting relays");
-    if node.schedule.scenario.clients == ClientMode::Light {
+    if node.schedule.scenario.clients != ClientMode::Devices {
         let clients = LightClients::connect_to_relays(node, &access, &tracker).await?;
         return measure(node, relays, clients, &tracker).await;
     }
@@ -57,7 +57,7 @@ pub async fn run_node(node: &mut Node<'_>) -> Result<Measurements> {
 /// Fails before any work is done if a process of this node would run out of file descriptors.
 fn check_file_limit(Node { schedule, layout, .. }: &Node) -> Result<()> {
     let (scenario, device_count) = (&schedule.scenario, schedule.devices.len());
-    let is_light = scenario.clients != ClientMode::Devices;
+    let is_light = matches!(scenario.clients, ClientMode::Light | ClientMode::Nats);
     // A device has two connections, and the other relays take over from one that fails.
     let per_relay = match is_light {
         true => device_count / scenario.relays.count,

@@ -12,7 +12,8 @@ use crate::clock::{Micros, RunClock};
 use crate::device::plan::{Phase, Progress};
 use crate::node::Tracker;
 use crate::report::{Measurements, Promise};
-use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
+use crate::scenario::ClientMode;
+use crate::schedule::{DELIVERY_LIMIT, DeviceIndex, GroupIndex, SendIndex};
 
 /// Clients add this many latencies at a time to the shared histograms.
 const LATENCY_BATCH_LENGTH: usize = 256;
@@ -92,8 +93,14 @@ impl Client {
         mut connection: impl Connection,
         mut phase: watch::Receiver<Phase>,
     ) -> Self {
-        let first_phase =
-            phase.wait_for(|phase| !matches!(phase, Phase::History)).await.map(|it| *it);
+        let first_phase = loop {
+            // A sync client must run while it waits. Only control events arrive before the run.
+            tokio::select! {
+                biased;
+                result = phase.changed() => break result.map(|()| *phase.borrow_and_update()),
+                Ok(notification) = connection.receive() => self.handle_notification(notification, 0),
+            }
+        };
         if let Ok(Phase::Run(clock)) = first_phase {
             tokio::select! {
                 Err(error) = self.exchange_messages(&mut connection, clock) => {
@@ -101,6 +108,7 @@ impl Client {
                 }
                 _ = phase.changed() => {}
             }
+            connection.add_measurements(clock, &mut self.shared.lock_measurements());
         }
         self.flush_latencies();
         self
@@ -198,6 +206,9 @@ impl Client {
         };
         if std::mem::replace(&mut arrivals[ordinal], true) {
             return report(Promise::AtMostOnce, "a message twice");
+        }
+        if time - send.time > DELIVERY_LIMIT && schedule.scenario.clients == ClientMode::Storeless {
+            report(Promise::DeliveryDeadline, "a message more than 10 s after its scheduled time");
         }
         (self.message_count, self.last_arrival_time) = (self.message_count + 1, time);
         if send.device == device {

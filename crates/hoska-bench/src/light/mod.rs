@@ -1,12 +1,14 @@
 //! Light clients, for saturating relays and for comparing them with NATS JetStream.
 //!
-//! A light client is one connection that publishes its scheduled messages and checks the bytes and
-//! the uniqueness of what it receives. It has no store, cryptography, standby, retry or catch-up.
+//! A light client publishes its scheduled messages and checks the bytes and the uniqueness of what
+//! it receives. It has no store or cryptography. A [`storeless`] one runs the production sync
+//! client. The others are one connection without retries, as a NATS subscriber is.
 
 mod client;
 mod nats;
 mod nats_servers;
 mod relay;
+mod storeless;
 mod workload;
 
 use std::collections::HashSet;
@@ -14,17 +16,22 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tokio::sync::{Semaphore, watch};
+use futures_util::future::try_join_all;
+use hoska_wire::Envelope;
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 
 pub use nats_servers::NatsServers;
 
+use crate::check::compute_sample_interval;
 use crate::clock::RunClock;
 use crate::device::plan::Phase;
 use crate::node::{Clients, NetworkAccess, Node, Tracker};
 use crate::report::Measurements;
+use crate::scenario::ClientMode;
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 use client::{Client, SharedState};
+use storeless::{Catalog, StorelessClient};
 use workload::Workload;
 
 /// Keeps the servers' accept queues from overflowing.
@@ -41,16 +48,19 @@ enum Notification {
 }
 
 /// A connection that is subscribed to a client's groups.
-trait Connection: Send + 'static {
+trait Connection: Sized + Send + 'static {
     fn publish(
         &mut self,
         send: SendIndex,
         group: GroupIndex,
-        envelope: Bytes,
+        envelope: Envelope,
     ) -> impl Future<Output = Result<()>> + Send;
 
     /// It can be cancelled without losing data.
     fn receive(&mut self) -> impl Future<Output = Result<Notification>> + Send;
+
+    /// Adds what only the connection has observed.
+    fn add_measurements(self, _clock: RunClock, _measurements: &mut Measurements) {}
 }
 
 /// The light clients of one node.
@@ -69,6 +79,20 @@ impl LightClients {
         let workload = Arc::new(Workload::new(node.schedule.clone()));
         relay::publish_keys(node, &access.issue_network(0), &workload).await?;
         node.hub.synchronize().await?;
+        if node.schedule.scenario.clients == ClientMode::Storeless {
+            let shared = Arc::new(storeless::Shared {
+                workload: workload.clone(),
+                catalog: Arc::new(tokio::task::block_in_place(|| Catalog::new(&workload))),
+                relay_addresses: access.addresses[..].into(),
+                sample_interval: compute_sample_interval(&node.schedule),
+            });
+            let join = |device| {
+                let region =
+                    node.schedule.scenario.get_region(node.schedule.get_device(device).user);
+                StorelessClient::join(shared.clone(), access.issue_network(region), device)
+            };
+            return Self::connect(workload, tracker, join).await;
+        }
         Self::connect(workload.clone(), tracker, |device| {
             relay::RelayConnection::open(access.issue_network(0), workload.clone(), device)
         })
@@ -95,17 +119,29 @@ impl LightClients {
         open: impl Fn(DeviceIndex) -> F,
     ) -> Result<Self> {
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CONNECTS));
-        let mut attempts = JoinSet::new();
-        for (slot, &device) in tracker.list_devices().iter().enumerate() {
-            let (permit, attempt) = (permits.clone().acquire_owned().await?, open(device));
-            attempts.spawn(async move { (slot, attempt.await, drop(permit)) });
-        }
         let shared = Arc::new(SharedState::new(workload, tracker.clone()));
         let (phase, mut tasks) = (watch::Sender::new(Phase::History), JoinSet::new());
-        for (slot, connection, ()) in attempts.join_all().await {
-            let connection = connection.context("a light client cannot connect")?;
-            tasks.spawn(Client::new(shared.clone(), slot).run(connection, phase.subscribe()));
+        let mut results = Vec::new();
+        for (slot, &device) in tracker.list_devices().iter().enumerate() {
+            let (permit, attempt) = (permits.clone().acquire_owned().await?, open(device));
+            let (client, phase) = (Client::new(shared.clone(), slot), phase.subscribe());
+            let (report, result) = oneshot::channel();
+            results.push(result);
+            tasks.spawn(async move {
+                match (attempt.await, drop(permit)) {
+                    (Ok(connection), ()) => {
+                        drop(report.send(Ok(())));
+                        client.run(connection, phase).await
+                    }
+                    (Err(error), ()) => {
+                        drop(report.send(Err(error)));
+                        client
+                    }
+                }
+            });
         }
+        let results = try_join_all(results).await?;
+        results.into_iter().collect::<Result<()>>().context("a light client cannot connect")?;
         eprintln!("connected {} light clients", tasks.len());
         Ok(Self { shared, phase, tasks })
     }

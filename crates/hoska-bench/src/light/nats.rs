@@ -7,6 +7,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
+use hoska_wire::Envelope;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -103,8 +104,14 @@ impl NatsConnection {
 }
 
 impl Connection for NatsConnection {
-    async fn publish(&mut self, send: SendIndex, group: GroupIndex, envelope: Bytes) -> Result<()> {
-        self.send_request(&format!("in.{}.{group}", group % STREAM_COUNT), send, &envelope).await
+    async fn publish(
+        &mut self,
+        send: SendIndex,
+        group: GroupIndex,
+        envelope: Envelope,
+    ) -> Result<()> {
+        self.send_request(&format!("in.{}.{group}", group % STREAM_COUNT), send, envelope.bytes())
+            .await
     }
 
     async fn receive(&mut self) -> Result<Notification> {

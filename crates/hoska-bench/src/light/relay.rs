@@ -84,12 +84,11 @@ impl Connection for RelayConnection {
         &mut self,
         send: SendIndex,
         _group: GroupIndex,
-        envelope: Bytes,
+        envelope: Envelope,
     ) -> Result<()> {
         self.receipt_counts.insert(send, 0);
-        self.own_messages
-            .insert(Envelope::parse(envelope.clone())?.id().to_short(), envelope.clone());
-        let envelopes = [envelope].into_iter().collect();
+        self.own_messages.insert(envelope.id().to_short(), envelope.bytes().clone());
+        let envelopes = [envelope.bytes().clone()].into_iter().collect();
         self.frames
             .write_frame(&DeviceFrame::Publish { request_id: send, envelopes, is_repair: false })
             .await

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hoska_wire::envelope::hash_wraps;
 use hoska_wire::frame::MAX_SHARED_LENGTH;
 use hoska_wire::{Class, Envelope, Epoch, Header, KeySeal, Seal, Topic};
@@ -69,15 +68,17 @@ impl Workload {
         self.list_control_events(group)[0].topic()
     }
 
-    pub fn build_message(&self, send: SendIndex) -> Bytes {
+    pub fn build_message(&self, send: SendIndex) -> Envelope {
         let group = self.schedule.get_send(send).group;
         let ordinal = self.schedule.get_group(group).sends.partition_point(|&other| other < send);
         let epoch = 1 + ordinal / MESSAGES_PER_KEY;
         let key = &self.list_control_events(group)[epoch];
-        let header = build_message_header(key.topic(), key.id(), epoch as Epoch, rand::random());
+        let mut nonce = [0; 24];
+        blake3::Hasher::new().update(&send.to_be_bytes()).finalize_xof().fill(&mut nonce);
+        let header = build_message_header(key.topic(), key.id(), epoch as Epoch, nonce);
         let trailer = [group.to_be_bytes(), (ordinal as u32).to_be_bytes()];
         let ciphertext = [self.get_filler(send), trailer.as_flattened()].concat();
-        assemble_envelope(&header, &ciphertext).bytes().clone()
+        assemble_envelope(&header, &ciphertext)
     }
 
     /// Returns the send and its ordinal if `envelope` ends with that send's ciphertext.
@@ -112,7 +113,7 @@ mod tests {
     #[test]
     fn message_verifies_unless_its_ciphertext_is_changed() {
         let workload = Workload::new(Arc::new(Schedule::derive(parse_scenario(&[]).unwrap())));
-        let mut message = workload.build_message(17).to_vec();
+        let mut message = workload.build_message(17).bytes().to_vec();
         assert_eq!(workload.verify_message(&message).unwrap().0, 17);
         message[150] ^= 1;
         assert_eq!(workload.verify_message(&message), None);

@@ -13,6 +13,7 @@ impl Report {
     pub(super) fn list_rows(&self) -> Vec<(&'static str, String)> {
         let clients = match self.scenario.clients {
             ClientMode::Devices => "device processes",
+            ClientMode::Storeless => "sync clients (no store or cryptography)",
             ClientMode::Light => "light clients (no store or cryptography)",
             ClientMode::Nats => "light clients of NATS JetStream",
         };

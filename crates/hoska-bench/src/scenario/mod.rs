@@ -55,6 +55,8 @@ pub enum ClientMode {
     /// A process with a production device.
     #[default]
     Devices,
+    /// The production sync client without a store.
+    Storeless,
     /// A connection to a relay that only checks what it receives.
     Light,
     /// The same connection to a NATS JetStream cluster.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::ClientMode;
 use crate::clock::{Micros, to_micros};
 
 /// An action that starts at `at_s` and, if it has an effect that lasts, ends after `duration_s`.
@@ -176,8 +177,14 @@ impl Action {
         )
     }
 
-    /// Returns true if the action also applies to clients that have no store and do not fail over.
-    pub fn supports_light_clients(&self) -> bool {
-        matches!(self, Self::MultiplyRate { .. })
+    /// Returns true if the action applies to `clients`.
+    pub fn supports_clients(&self, clients: ClientMode) -> bool {
+        let is_relay_step = self.get_relay().is_some() || matches!(self, Self::AddRelay {});
+        match clients {
+            ClientMode::Devices => true,
+            // Only cryptography tells a corrupted event from one that nobody sent.
+            ClientMode::Storeless if is_relay_step => !matches!(self, Self::CorruptEvents { .. }),
+            _ => matches!(self, Self::MultiplyRate { .. }),
+        }
     }
 }

@@ -49,12 +49,18 @@ impl Scenario {
             let churn = self.churn.member_changes_per_second + self.churn.device_changes_per_second;
             ensure!(churn == 0.0, "churn needs clients = \"devices\"");
             ensure!(self.history.is_none(), "history needs clients = \"devices\"");
-            ensure!(self.links.is_empty(), "links need clients = \"devices\"");
+            let is_storeless = self.clients == ClientMode::Storeless;
+            ensure!(
+                is_storeless || self.links.is_empty(),
+                "links need clients = \"devices\" or \"storeless\""
+            );
+            let is_intermittent = self.links.iter().any(|link| link.intermittent.is_some());
+            ensure!(!is_intermittent, "links.intermittent needs clients = \"devices\"");
         }
         if let Some(count) = self.traffic.in_flight_per_sender {
             check_range("traffic.in_flight_per_sender", count, 1..=10_000)?;
-            let is_light = self.clients != ClientMode::Devices;
-            ensure!(is_light, "traffic.in_flight_per_sender needs light clients");
+            let is_light = matches!(self.clients, ClientMode::Light | ClientMode::Nats);
+            ensure!(is_light, "traffic.in_flight_per_sender needs clients = \"light\" or \"nats\"");
         }
         Ok(())
     }
@@ -154,10 +160,7 @@ impl Scenario {
 
     fn validate_entry(&self, entry: &TimelineEntry) -> Result<()> {
         let action = entry.action;
-        ensure!(
-            self.clients == ClientMode::Devices || action.supports_light_clients(),
-            "action needs clients = \"devices\""
-        );
+        ensure!(action.supports_clients(self.clients), "action needs clients = \"devices\"");
         check_range("at_s", entry.at_s, 0.0..=self.duration_s)?;
         match entry.duration_s {
             Some(value) => check_range("duration_s", value, 0.0..=self.duration_s - entry.at_s)?,
