@@ -4,7 +4,92 @@
 
 The fleet last ran before replica sets, quorums and the round before a seal. One machine cannot show how those behave with
 110,000 devices and dozens of relays: which stage of a message takes the time, what grows with the number of relays, and what a
-silent relay and a lost zone cost at that size. A pilot with a tenth of the devices checks the sizing first.
+silent relay and a lost zone cost at that size.
 
-The pilot saturated its device machines at the density of the last full run. The full run therefore has as many cores as are
-available, and half of the message rate except for 20 s. It asks what the stages cost below saturation, and what saturates first at the full rate.
+All runs use `scenarios/t1-reference.toml` with three zones, on AMD EPYC virtual machines that differ in speed. Their network is a
+tunnel in user space that uses each machine's own cores. The builds have no LTO. Each figure is from one run.
+
+**The limit for a message is 46 ms:** 40 ms of link, three fsyncs of 0.6 ms (sender, replica, recipient), and four crossings of a
+network whose shortest round trip is 2 ms. **For CPU it is 330 µs per delivery:** one wake-up with a durable append, and one signature.
+That is 480 cores for the reference load. **For joining it is about 14 s:** an estimated 36 GB through 72 relays at 35 MB/s each.
+
+[The manual](../docs/benchmarks.md#stages) defines the stages. The edge's write is not visible from outside the relay, so `transit` runs
+from the seal to the recipient's kernel. Subtracting half of the network's round trip gives the edge's write.
+
+## `8ec59394` at full size: it never started
+
+110,819 device processes on 280 machines of 6 cores, and 72 relays on machines of 5. The devices started over 50 s. The run was
+stopped after 265 s, before any message, and had cost 340 core-hours.
+
+| Phase | Limit | Half of the machines | 90% | Last |
+|---|---|---|---|---|
+| Provisioning | | 16.4 s | 16.7 s | 17.0 s |
+| Joining | 14 s | **Never** | Never | Never |
+
+| Time after the last device started | 5 s | 65 s | 125 s | 185 s |
+|---|---|---|---|---|
+| Devices that had joined | 32% | 36% | 38% | 40% |
+
+About 18% of the devices are in no group, and have nothing to download. The best machine reached 51%.
+
+| Mean of a 5 s sample, a minute after the last start | User | System | Softirq | Steal | Disk wait | Idle | Tunnel |
+|---|---|---|---|---|---|---|---|
+| Device machines | 64% | 23% | 3% | 7% | 0% | 3% | 0.8 cores |
+| Relay machines | 30% | 32% | 7% | 7% | 0% | 24% | 1.5 cores |
+
+Nobody was last: all machines were busy, and with work that achieved nothing. The run's logs and metrics were lost, because they were
+to be collected at its end. The same symptoms appear on one machine, with 336 devices and with the relays confined to one core:
+
+| Relays on that core | Result |
+|---|---|
+| 24, first run | 13 devices joined in 35 s, with 7 connections each. Relays logged links that were down. |
+| 24, second run | All joined in 20 s, with 2.9 connections each. No link was down. |
+| 40, two runs | 8 and 5 joined. The first had 1,022 link timeouts, and 10 connections per device after 25 s. |
+
+A relay that is late times its links out. It then reports its peers as unreachable and reaches no read quorum, so devices add
+listeners, whose subscriptions and rounds make it later still. Each device spends 7 ms per second in the sync client meanwhile: 29% in
+ordered maps and 3% in TLS. That the large run had the same trigger is likely and not shown. `917a70c` joined over 60 s.
+
+**My mistake:** the pilot predicted this. Joining cost each of its relay machines about 15 core-seconds, so ten times the devices needed three
+of five cores for the whole ramp. I sized the full run by the traffic alone.
+
+## `8ec59394` at a tenth, with 72 relays
+
+11,184 devices on 27 machines of 5 cores, relays on machines of 2, 601 messages and 137,599 deliveries per second for 65 s. 42% of
+the senders were idle. One relay was paused at 20 s, and a zone from 35 to 50 s. **The run is void:** 192,497 deliveries were late, and 2,682
+were missing when it ended 15 s after the last send. Its device machines were saturated, so it shows that state and not the product's best.
+
+| Phase, by machine | Half | 90% | Last |
+|---|---|---|---|
+| Provisioning | 10.9 s | 11.1 s | 11.1 s |
+| Joining, with starts over 15 s | 26.9 s | 27.7 s | 28.4 s |
+| A machine's p50 of send-to-apply | 0.64 s | 1.05 s | 1.79 s |
+
+| By request, before the first fault | Limit | p50 | p90 | p99 | Last | Mean in the slowest 1% |
+|---|---|---|---|---|---|---|
+| A device joins, s | | 9.0 | 20.7 | 25.4 | 27.5 | |
+| `call`, ms | 0 | 1.8 | 15 | 446 | 3,189 | 206 |
+| `seal` | 0.6 | **179** | 727 | 3,462 | 6,133 | **4,159** |
+| `transit` | 45 | 62 | 134 | 695 | 3,903 | 254 |
+| `socket` | 0 | 5.0 | 30 | 151 | 1,984 | 62 |
+| `apply` | 0.7 | 14 | 71 | 562 | 3,160 | 144 |
+| **Send-to-apply** | **46** | **307** | 1,059 | **3,808** | 9,818 | 4,824 |
+| Seal-to-saved, whole run | 46 | 205 | 1,802 | 6,619 | 17,083 | |
+
+| Whole run | User | System | Softirq | Steal | Disk wait | Idle | fsync p50, p99 |
+|---|---|---|---|---|---|---|---|
+| Device machines | 47% | 27% | 5% | 9% | 2% | 10% | 2.1, 86 ms |
+| Relay machines | 11% | 23% | 6% | 14% | 0% | 46% | 0.8, 13 ms |
+
+- **Devices waited for a core.** A delivery took 746 µs of the writer thread and 10 KB of disk writes, and the writer was runnable without
+  a core for 32 ms per delivery. The network's own round trip was 4.3 ms at p50 and 150 ms at p99.
+- **The last ones waited for the seal,** which was the largest stage in 90% of the slowest 1%. Four large groups had 66% of those, and 23% of all
+  deliveries. No relay had more than 2%. A machine's p50 followed its steal time (correlation 0.65), and its p99 its number of deliveries (0.88).
+- **Relays paid for their number.** At 1,900 deliveries/s each, the router thread took 21% of a core and the shards 9%. That is 5,300 deliveries per CPU-second.
+- **The silent relay was not visible** in the p99. The lost zone raised the p50 to 1.0 to 2.3 s, with 8,800 dials per second, 3.5 connections per
+  device and 1,258 seals without evidence. Its return was worse: a p50 of 2.6 to 3.3 s until the run ended.
+
+## Half of the senders cannot be idle
+
+A device can send one message in 30 s as an idle sender. About 91,000 of the devices are in a group, so they can send 3,030 per second if each
+does so on the dot, and the target needs 3,000. `traffic.idle_sender_share` reaches 38% over 300 s, and 44% with a `sender_skew` of 2. It was 14% before.
