@@ -70,6 +70,8 @@ pub struct Changes {
     pub has_unchecked_grants: bool,
     /// [`BindingStore::list_unbound_events`] may return something new.
     pub has_unbound_events: bool,
+    /// The user is reading or typing, so a draft may follow.
+    pub has_user_activity: bool,
     /// Topics that gained events from a file or another device. Relays may lack those events.
     pub imported_topics: BTreeSet<Topic>,
     /// Topics that only rounds which start from now on may report as synced or confirmed.

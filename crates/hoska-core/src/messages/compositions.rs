@@ -75,6 +75,7 @@ impl Engine {
         check_message(&fields.text, fields.location)?;
         let excluded_count = fields.excluded_user_ids.as_ref().map_or(0, Vec::len);
         check_length("excluded_user_ids", excluded_count, MAX_EXCLUDED_USER_COUNT)?;
+        self.memory.changes.has_user_activity = true;
         self.transact(|transaction| {
             let mut record = load_record(transaction, address.into())?;
             let stored = describe_record(transaction, &record)?;

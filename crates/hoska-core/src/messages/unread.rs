@@ -56,6 +56,7 @@ impl Engine {
         max_sequence: Option<Sequence>,
     ) -> Result<(), Error> {
         let max_sequence = max_sequence.unwrap_or(Sequence::MAX);
+        self.memory.changes.has_user_activity = true;
         self.transact(|transaction| {
             let last_sequence = transaction.get_summary(group_id)?.last_sequence;
             if before.is_none() && last_sequence <= max_sequence {

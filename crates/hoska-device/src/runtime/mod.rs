@@ -39,9 +39,10 @@ use hoska_sync::{Connectivity, Precondition};
 pub struct DeviceOptions {
     /// Makes no connections to relays.
     pub offline: bool,
-    /// Checks an idle edge once a minute, which cuts an idle device's traffic from 208 to 164 KB per
-    /// hour. It is off by default, because a silent edge beside a dishonest standby then delays
-    /// messages by up to a minute. Turn it on in the background. See `journal/bugs/late-deliveries-of-the-sync-client.md`.
+    /// Holds no lease and checks an idle edge once a minute, which cuts an idle device's traffic from 118
+    /// to 101 KB per hour and stops its suspension monitor. It is off by default, because a draft then
+    /// waits for a round trip, and a silent edge beside a dishonest standby delays messages by up to a
+    /// minute. Turn it on in the background. See `journal/idle-connections.md`.
     pub low_power: bool,
     /// Opens the streams over which TLS runs.
     pub connector: Arc<dyn Connector>,

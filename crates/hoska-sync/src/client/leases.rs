@@ -8,13 +8,14 @@ use super::Client;
 use crate::Time;
 use crate::store::SyncStore;
 
-/// In low-power mode, the device holds leases for this long after it has had a draft.
+/// In low-power mode, the device holds leases for this long after a draft or the user's last activity.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Client {
     /// Call it before a new connection subscribes, because a request that waits ages its leases.
     pub(super) fn request_leases(&mut self, store: &mut impl SyncStore, now: Time) {
-        if !store.get_groups_with_drafts().is_empty() {
+        if std::mem::take(&mut self.has_user_activity) || !store.get_groups_with_drafts().is_empty()
+        {
             self.activity_end_time = now + ACTIVITY_TIMEOUT;
         }
         if self.outage.is_some() || self.links.edge().is_none() {

@@ -89,6 +89,7 @@ pub struct Client {
     leases: Leases,
     /// Until when the device holds leases in low-power mode.
     activity_end_time: Time,
+    has_user_activity: bool,
     outage: Option<Outage>,
     /// Until when at most the edge only announces events, and only control events are downloaded.
     pause_end_time: Option<Time>,
@@ -140,6 +141,7 @@ impl Client {
             freshness: Freshness::default(),
             leases: Leases::default(),
             activity_end_time: Time::ZERO,
+            has_user_activity: false,
             outage: None,
             pause_end_time: None,
             publisher: Publisher::new(StdRng::from_rng(&mut rng)),

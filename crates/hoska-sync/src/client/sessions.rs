@@ -21,6 +21,7 @@ impl Client {
     pub(super) fn collect_changes(&mut self, store: &mut impl SyncStore) {
         let changes = store.take_changes();
         self.has_new_interests |= changes.has_new_interests;
+        self.has_user_activity |= changes.has_user_activity;
         if changes.has_unchecked_grants {
             self.lookups.notice_unchecked_grants();
         }

@@ -110,7 +110,7 @@ fn new_connection_is_leased_without_a_round() {
 }
 
 #[test]
-fn low_power_mode_holds_a_lease_only_after_a_draft() {
+fn low_power_mode_holds_a_lease_only_after_a_draft_or_typing() {
     let (mut world, history, [_, author]) = start_world(6, LinkProfile::REFERENCE);
     world.set_low_power(author, true);
     world.run_for(PROMISE);
@@ -120,6 +120,8 @@ fn low_power_mode_holds_a_lease_only_after_a_draft() {
     assert_eq!(measure_lapse(&mut world, author, history.topic, 5 * PROMISE), Duration::ZERO);
     world.run_for(3 * PROMISE);
     assert!(!can_seal(&world, author, history.topic));
+    world.get_store(author).record_user_activity();
+    world.run_until(Duration::from_millis(100), |world| can_seal(world, author, history.topic));
 }
 
 #[test]

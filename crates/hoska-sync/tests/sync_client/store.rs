@@ -96,6 +96,10 @@ impl MemoryStore {
         self.changes.has_new_interests = true;
     }
 
+    pub fn record_user_activity(&mut self) {
+        self.changes.has_user_activity = true;
+    }
+
     /// Forgets that `topic` is confirmed, as the engine does after an exclusion.
     pub fn mark_stale(&mut self, topic: Topic) {
         self.confirmed_topics.remove(&topic);
