@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use hoska_wire::coverage::Coverage;
 use hoska_wire::directory_transfer::DirectoryPage;
-use hoska_wire::frame::{EnvelopeBatch, Receipt, RelayFrame, Replica, ReplicaVersion, RequestId};
+use hoska_wire::frame::{
+    EnvelopeBatch, Receipt, RelayFrame, RelayPrefix, Replica, ReplicaVersion, RequestId,
+};
 use hoska_wire::query::Query;
 use hoska_wire::{
     Class, Digest, Envelope, EventId, Fingerprint, RelayId, ShortId, SignedDirectory, Topic,
@@ -205,6 +207,8 @@ pub(crate) enum ShardInput {
     Unreachable(Vec<RelayId>),
     /// With the fingerprints of control events that have changed since the previous one.
     LeaseBasis(Box<LeaseBasis>, Vec<(Topic, Option<Fingerprint>)>),
+    /// The bypassed relays, each with the last time at which it has sent anything.
+    Suspected(BTreeMap<RelayPrefix, Time>),
     /// Measures how long the shard's queue is.
     Probe,
 }

@@ -72,6 +72,8 @@ define_metrics! {
     incompatible_links: Counter = Counter::default(),
     /// Times that another relay fell silent or lost its link.
     suspicions: Counter = Counter::default(),
+    /// Standby connections that began to deliver in place of a suspected edge.
+    takeovers: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.
     handshakes: Counter = Counter::default(),
     /// Connections that were closed because too many handshakes were in progress.

@@ -97,7 +97,9 @@ impl Router {
             PeerEvent::LinkDown(peer) => replica.remove_peer(io, peer),
             PeerEvent::Gap(peer) => replica.request_copy_report(io, peer),
             PeerEvent::Suspicion { id, is_suspected } => {
-                tracing::debug!(relay = %id, is_suspected, "suspicion changed")
+                tracing::debug!(relay = %id, is_suspected, "suspicion changed");
+                let relays = io.peers.list_bypassed_relays(now);
+                io.workers.send_to_shards(|| ShardInput::Suspected(relays.clone()));
             }
             PeerEvent::StorageChanged => replica.handle_storage_change(io),
             PeerEvent::Topology(topology) => {

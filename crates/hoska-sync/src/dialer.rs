@@ -122,13 +122,14 @@ impl Dialer {
     /// Returns the best usable relay and when to dial it, which is `now` or later.
     ///
     /// Each of `queued_count` handshakes that a relay has accepted and not answered doubles the
-    /// wait, because it will still cost that relay its time.
+    /// wait, because it will still cost that relay its time. `get_drawbacks` returns whether a relay is
+    /// a last resort, and whether it would fail with the zone of another connection.
     pub fn select_relay(
         &self,
         need: Need,
         queued_count: usize,
         is_usable: impl Fn(&RelayEntry) -> bool,
-        is_last_resort: impl Fn(&RelayEntry) -> bool,
+        get_drawbacks: impl Fn(&RelayEntry) -> (bool, bool),
         now: Time,
     ) -> Option<(&RelayEntry, Time)> {
         let (time, doubling_count) = match need {
@@ -154,7 +155,8 @@ impl Dialer {
         };
         let best = candidates.min_by_key(|candidate| {
             let Candidate { entry, failure_count, last_failure_time, .. } = candidate;
-            (get_time(candidate), is_last_resort(entry), *last_failure_time, *failure_count)
+            let (is_last_resort, shares_zone) = get_drawbacks(entry);
+            (get_time(candidate), is_last_resort, *last_failure_time, shares_zone, *failure_count)
         })?;
         Some((&best.entry, get_time(best)))
     }
@@ -212,11 +214,13 @@ impl Dialer {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    /// Delays the next standby after a failure that other devices have noticed at the same time.
-    pub fn delay_replacement(&mut self, now: Time) {
+    /// Delays the next standby after a failure that other devices have noticed at the same time, until
+    /// `deadline` at most.
+    pub fn delay_replacement(&mut self, deadline: Time, now: Time) {
         if self.relaxed_time.max(self.replacement_time) <= now {
             self.replacement_time = now + self.rng.random_range(REPLACEMENT_DELAY);
         }
+        self.replacement_time = self.replacement_time.min(deadline);
     }
 
     pub fn cancel_replacement_delay(&mut self) {

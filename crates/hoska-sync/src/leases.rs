@@ -122,7 +122,13 @@ impl Leases {
         }
     }
 
-    pub fn handle_lease(&mut self, connection: ConnectionId, lease: Lease, link: &Link, now: Time) {
+    pub fn handle_lease(
+        &mut self,
+        connection: ConnectionId,
+        lease: Lease,
+        link: &mut Link,
+        now: Time,
+    ) {
         let Some(state) = self.connections.get_mut(&connection) else { return };
         let is_current = lease.request_number == state.request_count;
         let Some(request) = state.request.as_mut().filter(|_| is_current) else { return };
@@ -132,6 +138,7 @@ impl Leases {
             request.expiry_time = request.time + MAX_REQUEST_AGE;
         }
         (state.time, state.is_renewed) = (lease.get_time(request.sync_time), true);
+        link.lease_expiry_time = lease.get_time(request.time).map(|time| time + MAX_SYNC_AGE);
     }
 
     /// Makes the next [`Self::collect_renewals`] check the claims that `arrivals` may satisfy.

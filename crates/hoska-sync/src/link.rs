@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::codec::{self, DecodeError};
 use hoska_wire::directory_transfer::DirectoryAssembler;
-use hoska_wire::frame::{DeviceFrame, RelayFrame, RequestId};
+use hoska_wire::frame::{DeviceFrame, Partner, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use crate::Time;
@@ -20,6 +20,9 @@ pub(super) const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// A late heartbeat or a failover raises the timeouts for this long.
 pub(super) const FAULT_MEMORY: Duration = Duration::from_secs(60);
+const FALSE_REPORT_MEMORY: Duration = Duration::from_secs(5);
+/// TCP, TLS and the subscriptions, and one to spare.
+const REPLACEMENT_ROUND_TRIP_COUNT: u32 = 4;
 /// Pages take less than this. A single large event on a slow link can take any time.
 const LONG_FRAME_TIME: Duration = Duration::from_secs(2);
 /// A longer round trip was measured across a stall, and must not extend the timeouts.
@@ -83,6 +86,16 @@ pub(super) struct Link {
     has_been_fast: bool,
     /// The relays that this one cannot reach.
     pub unreachable_relays: Vec<RelayId>,
+    /// Those that it has last reported as suspected, and when that report expires.
+    pub suspected_relays: (Vec<RelayId>, Time),
+    /// When another relay has reported this one as suspected, until that is refuted.
+    pub suspicion_time: Option<Time>,
+    /// When such a report was last refuted.
+    pub refutation_time: Option<Time>,
+    /// When the latest lease of the connection ends.
+    pub lease_expiry_time: Option<Time>,
+    /// What the relay was last told.
+    pub partner: Option<Partner>,
     /// Whether the edge has sent bytes since this connection subscribed, so no gap separates their streams.
     pub has_overlapped_edge: bool,
     /// Only the first request is answered.
@@ -131,6 +144,11 @@ impl Link {
             has_been_fast: false,
             frame_start: now,
             unreachable_relays: Vec::new(),
+            suspected_relays: (Vec::new(), now),
+            suspicion_time: None,
+            refutation_time: None,
+            lease_expiry_time: None,
+            partner: None,
             has_overlapped_edge: false,
             has_requested_directory: false,
             directory_assembler: DirectoryAssembler::default(),
@@ -341,6 +359,26 @@ impl Link {
         !self.unreachable_relays.contains(relay)
     }
 
+    /// Returns whether publishes should avoid the connection. After a false report that waits for the
+    /// check, or a dishonest relay could attract them all.
+    pub fn is_avoided(&self) -> bool {
+        self.suspicion_time.is_some_and(|time| {
+            self.refutation_time.is_none_or(|refuted| time > refuted + FALSE_REPORT_MEMORY)
+        })
+    }
+
+    /// Returns the last time at which to dial a replacement, so that it has a lease before that of
+    /// this connection ends. Leases end evenly over time, so they spread the handshakes of a fleet.
+    pub fn get_replacement_deadline(&self) -> Time {
+        let duration = self.get_bounded_round_trip() * REPLACEMENT_ROUND_TRIP_COUNT + 2 * MIN_SLACK;
+        self.lease_expiry_time.map_or(Time::MAX, |time| time.saturating_sub(duration))
+    }
+
+    pub fn get_suspected_relays(&self, now: Time) -> &[RelayId] {
+        let (relays, expiry_time) = &self.suspected_relays;
+        if now < *expiry_time { relays } else { &[] }
+    }
+
     pub fn is_fast(&self) -> bool {
         self.round_trip < SLOW_ROUND_TRIP
     }
@@ -369,6 +407,14 @@ impl Link {
 
     /// Returns when the link counts as silent if nothing arrives.
     pub fn get_silence_time(&self) -> Time {
-        self.get_heartbeat_time() + self.get_timeout()
+        let time = self.get_heartbeat_time() + self.get_timeout();
+        self.get_check_deadline().map_or(time, |deadline| deadline.min(time))
+    }
+
+    /// Returns when a suspected relay has failed its check, if nothing arrives.
+    pub fn get_check_deadline(&self) -> Option<Time> {
+        let round_trip = self.get_bounded_round_trip();
+        let slack = MIN_SLACK.max(round_trip);
+        Some(self.suspicion_time?.max(self.last_progress) + self.queue_delay + round_trip + slack)
     }
 }

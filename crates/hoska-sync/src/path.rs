@@ -47,7 +47,11 @@ pub(super) struct Route {
     pub connection: ConnectionId,
     pub relay: RelayId,
     pub unreachable_relays: Vec<RelayId>,
+    /// The replicas that another path should be preferred to.
+    pub suspected_relays: Vec<RelayId>,
     pub is_responsive: bool,
+    /// See [`crate::link::Link::is_avoided`].
+    pub is_avoided: bool,
     /// Whether a query would wait long behind publishes, or its answer behind overdue fragments.
     pub is_backed_up: bool,
     /// When a fragment of a long envelope was last transferred.
@@ -112,8 +116,12 @@ impl Topology {
 
     /// Returns whether the paths have changed.
     pub fn set_routes(&mut self, routes: &[Route]) -> bool {
-        fn get_reach(route: &Route) -> (ConnectionId, bool, &[RelayId]) {
-            (route.connection, route.is_responsive, &route.unreachable_relays)
+        fn get_reach(route: &Route) -> (ConnectionId, bool, [&[RelayId]; 2]) {
+            (
+                route.connection,
+                route.is_responsive,
+                [&route.unreachable_relays, &route.suspected_relays],
+            )
         }
         let has_changed = routes.iter().map(get_reach).ne(self.routes.iter().map(get_reach));
         if has_changed {
@@ -152,7 +160,10 @@ impl Topology {
             paths.sort_by_key(|&(route_index, Path { relay, replica, .. }, role)| {
                 let is_connected = self.routes.iter().any(|route| route.relay == replica);
                 let spread = replica.0[usize::from(self.salt) % replica.0.len()] ^ self.salt;
-                (role, route_index, replica != relay, is_connected, spread)
+                let is_suspected = self.routes.iter().any(|route| {
+                    route.suspected_relays.iter().any(|id| [relay, replica].contains(id))
+                });
+                (role, is_suspected, route_index, replica != relay, is_connected, spread)
             });
             paths.into_iter().map(|(_, path, role)| (path, role)).collect()
         };

@@ -147,6 +147,8 @@ pub enum DeviceFrame {
     DirectoryRequest(u32),
     /// Like [`Self::Subscribe`], for all subscriptions of the connection.
     SetMode(SubscriptionMode),
+    /// Names the device's other relay, and ends a takeover. See [`RelayFrame::Suspected`].
+    SetPartner(Partner),
     /// Measures the round trip. The response is [`RelayFrame::Echo`] with the same number.
     Echo(u32),
     /// Starts, changes or ends the leases of all subscriptions.
@@ -253,6 +255,10 @@ pub enum RelayFrame {
     /// precedes the responses to uploads, so the device can tell which direction has delayed them.
     /// It also follows every few kilobytes of live frames.
     Clock(u32),
+    /// The relays that have just fallen silent, which include the device's [`Partner`]. If that is its
+    /// edge, the relay may **take over**: it delivers the recent events of every subscription, and new
+    /// ones until [`DeviceFrame::SetMode`] or [`DeviceFrame::SetPartner`].
+    Suspected(Vec<RelayPrefix>),
     /// The response to [`DeviceFrame::Echo`].
     Echo(u32),
     /// The most subscriptions of this connection, which is closed if it has more. It follows
@@ -271,6 +277,15 @@ pub struct ReplicaVersion {
     pub version: u32,
     /// The replicas.
     pub replicas: Vec<RelayPrefix>,
+}
+
+/// The standby of a device as its edge sees it, or the reverse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partner {
+    /// The relay.
+    pub relay: RelayPrefix,
+    /// Whether it delivers the device's events.
+    pub is_edge: bool,
 }
 
 /// What a subscription receives.

@@ -181,6 +181,54 @@ impl Shard {
         session.requests.subscriptions.iter().filter_map(find_subscription).collect()
     }
 
+    /// Gives all subscriptions of `connection` the `mode`, and returns those that had the other. Unlike
+    /// a change by the device, it keeps the queued output, and announces what is still unannounced.
+    pub(super) fn move_subscriptions(
+        &mut self,
+        connection: ConnectionKey,
+        mode: SubscriptionMode,
+    ) -> Vec<Subscription> {
+        let Some(session) = self.sessions.get_mut(connection) else { return Vec::new() };
+        let mut moved = Vec::new();
+        for (&handle, &topic) in &session.requests.subscriptions {
+            let Some(state) = self.topics.get_mut(&topic) else { continue };
+            let (source, target) = match mode {
+                SubscriptionMode::Deliver => (&mut state.auditors, &mut state.recipients),
+                SubscriptionMode::Audit => (&mut state.recipients, &mut state.auditors),
+            };
+            let is_match = |it: &Subscriber| (it.connection, it.handle) == (connection, handle);
+            let Some(index) = source.iter().position(is_match) else { continue };
+            let subscriber = Subscriber { generation: None, ..source.swap_remove(index) };
+            moved.push(Subscription { handle, topic, wrap_hint: subscriber.wrap_hint });
+            target.push(subscriber);
+            if mode == SubscriptionMode::Deliver {
+                for ids in state.unannounced_ids.chunks(MAX_LISTED_IDS) {
+                    let frame = SharedFrame::encode_announcement(ids.to_vec());
+                    session.outbox.push_live(handle, &frame, self.last_tick);
+                }
+            }
+        }
+        moved
+    }
+
+    /// Delivers an earlier event to a subscription that has just become a recipient.
+    pub(super) fn replay_event(
+        &mut self,
+        connection: ConnectionKey,
+        subscription: Subscription,
+        envelope: &Envelope,
+        now: Time,
+    ) {
+        let Some(session) = self.sessions.get_mut(connection) else { return };
+        let encoding = envelope.trim_wraps(subscription.wrap_hint);
+        let frame = match envelope.core_bytes().len() > MAX_INLINE_LENGTH {
+            true => SharedFrame::encode_offer(self.context.fragments.add_download(&encoding)),
+            false => SharedFrame::encode_delivery(&[], &encoding),
+        };
+        session.outbox.push_live(subscription.handle, &frame, now);
+        self.context.metrics.deliveries.inc();
+    }
+
     pub(super) fn remove_subscriptions(&mut self, connection: ConnectionKey, handles: Vec<Handle>) {
         let Some(session) = self.sessions.get_mut(connection) else { return };
         let mut topics = Vec::new();

@@ -15,6 +15,7 @@ mod quota;
 mod requests;
 mod scheduler;
 mod session;
+mod takeover;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use self::queries::MAX_QUERY_MEMORY;
 pub(crate) use self::quota::Quotas;
 use self::scheduler::{Scheduler, WriteState};
 use self::session::{Phase, Session};
+use self::takeover::Takeovers;
 use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
@@ -60,6 +62,7 @@ pub(crate) struct Shard {
     topology: Arc<Topology>,
     is_directory_confirmed: bool,
     unreachable_relays: Vec<RelayId>,
+    takeovers: Takeovers,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
     lease_basis: LeaseBasis,
@@ -91,6 +94,7 @@ impl Shard {
             index,
             topology,
             unreachable_relays: Vec::new(),
+            takeovers: Takeovers::default(),
             sessions: ConnectionTable::default(),
             topics: HashMap::new(),
             lease_basis: LeaseBasis::default(),
@@ -155,7 +159,8 @@ impl Endpoint for Shard {
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
             ShardInput::Deliver { envelope, arrived_at } => {
-                self.deliver_event(&envelope, arrived_at, now)
+                self.deliver_event(&envelope, arrived_at, now);
+                self.takeovers.cache_event(envelope, now);
             }
             ShardInput::Broadcast { topic, payload } => {
                 self.deliver_broadcast(&topic, payload, now)
@@ -181,6 +186,7 @@ impl Endpoint for Shard {
             ShardInput::LeaseBasis(basis, fingerprints) => {
                 self.update_lease_basis(*basis, fingerprints, now)
             }
+            ShardInput::Suspected(relays) => self.set_suspected_relays(relays, now),
             ShardInput::Probe => {
                 let write_lag = now.saturating_sub(self.scheduler.get_deadline())
                     + self.live_delay.unwrap_or_default().saturating_sub(TOLERATED_LIVE_DELAY);
@@ -227,6 +233,7 @@ impl Endpoint for Shard {
         self.last_tick = now;
         self.tick_count += 1;
         self.queue_announcements(now);
+        self.takeovers.remove_expired(now);
         self.publishers.remove_expired(PUBLISHER_RETENTION, now);
         if self.index == 0 && self.tick_count.is_multiple_of(QUOTA_EXPIRY_TICKS) {
             self.context.quotas.remove_idle(now);

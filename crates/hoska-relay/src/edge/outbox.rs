@@ -181,6 +181,7 @@ impl Outbox {
                 | RelayFrame::Heartbeat
                 | RelayFrame::Idle
                 | RelayFrame::Echo(_)
+                | RelayFrame::Suspected(_)
                 | RelayFrame::Uploaded { .. }
                 | RelayFrame::Receipt { .. }
                 | RelayFrame::Close(_)

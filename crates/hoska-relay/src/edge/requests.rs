@@ -90,9 +90,11 @@ impl Shard {
             }
             (_, DeviceFrame::SetMode(mode)) => {
                 session.requests.admit_mode_change(self.context.limits.max_subscriptions, now)?;
+                session.requests.partner.record_mode(now);
                 self.record_role(connection, mode, now)?;
                 self.add_subscriptions(connection, mode, self.list_subscriptions(connection), now)?;
             }
+            (_, DeviceFrame::SetPartner(partner)) => self.set_partner(connection, partner, now),
             (_, DeviceFrame::Unsubscribe(handles)) => {
                 self.remove_subscriptions(connection, handles)
             }

@@ -13,6 +13,7 @@ use super::leases::{LeaseSchedule, LeaseState};
 use super::outbox::Outbox;
 use super::quota::{SharedQuota, check_delay};
 use super::scheduler::{WriteSchedule, WriteState};
+use super::takeover::PartnerState;
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
@@ -57,6 +58,7 @@ pub(super) enum Phase {
 pub(super) struct RequestState {
     pub client_key: PublicKey,
     pub has_sent_directory: bool,
+    pub partner: PartnerState,
     pub input: BytesMut,
     pub next_read: Time,
     pub subscriptions: BTreeMap<Handle, Topic>,
@@ -91,6 +93,7 @@ impl Session {
         let requests = Box::new(RequestState {
             client_key,
             has_sent_directory: false,
+            partner: PartnerState::default(),
             input: BytesMut::new(),
             next_read: now,
             subscriptions: BTreeMap::new(),

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hoska_wire::frame::{RelayPrefix, to_relay_prefix};
 use hoska_wire::{Directory, RelayId};
 
 use super::link::SILENCE_TIMEOUT;
@@ -142,6 +143,16 @@ impl Peers {
     pub fn is_bypassed(&self, id: &RelayId) -> bool {
         let Detector { suspected_relays, ring, .. } = &self.detector;
         suspected_relays.contains(id) && 2 * suspected_relays.len() <= ring.len() + 1
+    }
+
+    /// Lists the bypassed relays, each with the last time at which it has sent anything. That is `now`
+    /// for one without a link.
+    pub fn list_bypassed_relays(&self, now: Time) -> BTreeMap<RelayPrefix, Time> {
+        let add_time = |id| {
+            let link = self.admitted.get(id).and_then(|connection| self.links.get(*connection));
+            (to_relay_prefix(id), link.map_or(now, |link| link.last_received))
+        };
+        self.suspected_relays().iter().filter(|id| self.is_bypassed(id)).map(add_time).collect()
     }
 
     pub fn suspected_relays(&self) -> &BTreeSet<RelayId> {

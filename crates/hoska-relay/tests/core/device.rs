@@ -202,6 +202,7 @@ impl Device {
             | RelayFrame::DirectoryRequest(_)
             | RelayFrame::Clock(_)
             | RelayFrame::SubscriptionLimit(_)
+            | RelayFrame::Suspected(_)
             | RelayFrame::Echo(_) => {}
             RelayFrame::LeaseTerms(terms) => {
                 self.fingerprints.retain(|_, _| !terms.is_initial);

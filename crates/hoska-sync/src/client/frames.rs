@@ -46,11 +46,15 @@ impl Client {
                 self.leases.handle_terms(connection, terms, &self.subscriptions)
             }
             (RelayFrame::Lease(lease), _) => {
-                let link = self.links.get(connection);
-                link.inspect(|link| self.leases.handle_lease(connection, lease, link, now));
+                if let Some(link) = self.links.get_mut(connection) {
+                    self.leases.handle_lease(connection, lease, link, now);
+                }
             }
             (RelayFrame::Unreachable(relays), _) => {
                 self.links.handle_unreachable(connection, relays, now)
+            }
+            (RelayFrame::Suspected(relays), Some(_)) => {
+                self.links.handle_suspected(connection, &relays, now)
             }
             (RelayFrame::DirectoryRequest(first_index), _) => {
                 if let Some(link) = self.links.get_mut(connection)

@@ -1,7 +1,7 @@
 //! Keeps the subscriptions in step with the roles of the connections and with the store's topics.
 
 use hoska_wire::Topic;
-use hoska_wire::frame::{DeviceFrame, SubscriptionMode};
+use hoska_wire::frame::SubscriptionMode;
 
 use super::Client;
 use crate::confirmations::get_fallback_timeout;
@@ -147,7 +147,7 @@ impl Client {
                 Some(session) if session.mode == mode => continue,
                 Some(session) => {
                     session.mode = mode;
-                    self.links.send(connection, &DeviceFrame::SetMode(mode));
+                    self.links.send_mode(connection, mode);
                     for topic in self.subscriptions.list_topics() {
                         self.restart_stream(connection, topic);
                     }
@@ -159,6 +159,7 @@ impl Client {
             }
             self.streams.cancel_checks(|_, other| other == connection);
         }
+        self.links.send_partners(self.pause_end_time.is_some());
         if new_connections.is_empty() {
             return;
         }

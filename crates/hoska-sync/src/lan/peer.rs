@@ -128,6 +128,8 @@ impl Peer {
         let mut reconciler =
             Reconciler::new(Directory { relays, ..Directory::default() }, MAX_QUERIES, rng);
         let route = Route {
+            suspected_relays: Vec::new(),
+            is_avoided: false,
             connection: CONNECTION,
             relay: id,
             unreachable_relays: Vec::new(),

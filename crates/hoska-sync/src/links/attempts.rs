@@ -194,9 +194,24 @@ impl Links {
             entry.is_draining
                 || iter_links(entry.id).next().is_some()
                 || (has_edge && !self.unreachable.lacks_quorum && self.is_reported(&entry.id, now))
+                || self.is_suspected(&entry.id, now)
+        };
+        let shares_zone = |entry: &RelayEntry| {
+            let links = self.links.values().filter(|link| {
+                link.purpose == Purpose::Subscription
+                    && (!link.is_established() || link.is_responsive(now))
+            });
+            let mut entries = links.filter_map(|link| self.directory.find_relay(&link.relay));
+            entries.any(|other| other.zone == entry.zone)
         };
         let queued_count = self.list_attempts(Phase::Accepted).len();
-        self.dialer.select_relay(need, queued_count, is_usable, is_last_resort, now)
+        self.dialer.select_relay(
+            need,
+            queued_count,
+            is_usable,
+            |entry| (is_last_resort(entry), shares_zone(entry)),
+            now,
+        )
     }
 
     fn find_need(&self, now: Time) -> Option<Need> {

@@ -108,9 +108,15 @@ impl Links {
         Some(edge.get_heartbeat_time() + edge.get_timeout() / 2)
     }
 
-    /// After the standby has answered, the edge has a round trip to answer as well.
+    /// After the standby has answered, the edge has a round trip to answer as well. The report
+    /// of a suspicion is such an answer.
     pub(super) fn get_failover_time(&self) -> Option<Time> {
         let edge = &self.links[&self.edge()?];
+        if let Some(time) = edge.suspicion_time
+            && self.links[&self.standby()?].last_progress >= time
+        {
+            return Some(edge.get_silence_time());
+        }
         let grace_period = edge.round_trip.max(MIN_SLACK);
         Some(edge.get_silence_time().max(self.get_probe()?.answered_at? + grace_period))
     }
@@ -126,7 +132,8 @@ impl Links {
         let old_edge = &self.links[&self.subscribed[0]];
         tracing::debug!(relay = %old_edge.relay, reason, "demoting the edge");
         self.last_error = Some(format!("relay {}: {reason}", old_edge.relay));
-        let timeout = old_edge.get_timeout();
+        let (timeout, replacement_deadline) =
+            (old_edge.get_timeout(), old_edge.get_replacement_deadline());
         if let Some(new_edge) = self.links.get_mut(&self.subscribed[index]) {
             new_edge.record_lateness(timeout, now);
         }
@@ -134,6 +141,6 @@ impl Links {
         self.probe = None;
         self.failover_count += 1;
         self.dialer.record_loss(now);
-        self.dialer.delay_replacement(now);
+        self.dialer.delay_replacement(replacement_deadline, now);
     }
 }

@@ -89,7 +89,13 @@ impl Links {
         };
         let is_reported =
             |entry: &RelayEntry| self.iter_reported_relays().any(|id| *id == entry.id);
-        self.dialer.select_relay(Need::Relaxed, 0, is_usable, is_reported, time.max(now))
+        self.dialer.select_relay(
+            Need::Relaxed,
+            0,
+            is_usable,
+            |entry| (is_reported(entry), false),
+            time.max(now),
+        )
     }
 
     pub(super) fn start_trial(&mut self, now: Time) {

@@ -6,6 +6,7 @@ mod heartbeats;
 mod listeners;
 mod queue_delay;
 mod routes;
+mod suspicion;
 mod unreachable;
 
 use std::collections::BTreeMap;
@@ -333,7 +334,7 @@ impl Links {
             self.dialer.record_loss(now);
             // The phases of their heartbeats have already spread the devices that had to ask.
             if !link.is_pinged() {
-                self.dialer.delay_replacement(now);
+                self.dialer.delay_replacement(link.get_replacement_deadline(), now);
             }
         }
         self.remove_link(connection);

@@ -10,6 +10,7 @@ use hoska_wire::frame::DeviceFrame;
 
 use super::Links;
 use super::heartbeats::MAX_IDLE_SILENCE;
+use super::suspicion::CHECK_ECHO_NUMBER;
 use crate::store::MAX_SYNC_AGE;
 use crate::{ConnectionId, Time};
 
@@ -42,6 +43,9 @@ impl Links {
 
     /// Ends the measurement if `number` is that of the latest `Echo`.
     pub fn handle_echo(&mut self, connection: ConnectionId, number: u32, now: Time) {
+        if number == CHECK_ECHO_NUMBER {
+            return self.end_suspicion(connection, now);
+        }
         let (meter, link) = (&mut self.queue_meter, self.links.get(&connection));
         let Some(link) = link.filter(|_| number == meter.echo_number) else { return };
         let Some(echo_time) = meter.echo_time.take() else { return };

@@ -44,7 +44,9 @@ impl Links {
             connection,
             relay: link.relay,
             unreachable_relays: link.unreachable_relays.clone(),
+            suspected_relays: link.get_suspected_relays(now).to_vec(),
             is_responsive: link.is_responsive(now),
+            is_avoided: link.is_avoided(),
             is_backed_up: is_backed_up(connection),
             fragment_time: link.last_fragment_progress,
             round_trip: link.round_trip,
@@ -69,7 +71,7 @@ impl Links {
         for link in self.links.values_mut().filter(|link| relays.contains(&link.relay)) {
             link.send_ping(now);
             // All devices of a failed relay get this report at once.
-            self.dialer.delay_replacement(now);
+            self.dialer.delay_replacement(link.get_replacement_deadline(), now);
         }
         if let Some(link) = self.links.get_mut(&connection) {
             link.unreachable_relays = relays;

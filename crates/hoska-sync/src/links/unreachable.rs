@@ -139,7 +139,7 @@ impl Links {
         let is_next = |entry: &RelayEntry| {
             relays.contains(&&entry.id) && state.probe_times.get(&entry.id) == oldest_time
         };
-        self.dialer.select_relay(Need::Urgent, 0, is_next, |_| false, time)
+        self.dialer.select_relay(Need::Urgent, 0, is_next, |_| (false, false), time)
     }
 
     pub(super) fn start_relay_probe(&mut self, now: Time) {

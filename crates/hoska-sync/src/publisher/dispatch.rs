@@ -220,7 +220,12 @@ impl Publisher {
         // A backlog stays on one connection if that is fast enough, so queries can use the other.
         paths.sort_by_key(|&path| {
             let is_slow = 2.0 * self.work.get_goodput(path) <= best_goodput;
-            (self.work.get_penalty(path).0, is_slow, !self.work.is_busy(path.connection))
+            let is_avoided = routes.iter().any(|it| it.relay == path.relay && it.is_avoided);
+            (
+                is_avoided || self.work.get_penalty(path).0,
+                is_slow,
+                !self.work.is_busy(path.connection),
+            )
         });
         paths
     }

@@ -31,7 +31,8 @@ impl Publisher {
 
     /// Readies the batches whose requests have been released, or whose delays have ended.
     pub(super) fn expire_batches(&mut self, links: &Links, now: Time) {
-        let is_responsive = |id| links.get(id).is_some_and(|link| link.is_responsive(now));
+        let is_responsive =
+            |id| links.get(id).is_some_and(|link| link.is_responsive(now) && !link.is_avoided());
         for part in self.work.advance(is_responsive, now) {
             self.failed_connections.extend(part.fragment.is_none().then_some(part.request.0));
             let attempt = self.table.find_attempt(part);

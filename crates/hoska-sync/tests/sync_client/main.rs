@@ -19,4 +19,5 @@ mod reconnect;
 mod sealing;
 mod store;
 mod subscription_limit;
+mod takeover;
 mod world;

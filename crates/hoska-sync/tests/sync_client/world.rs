@@ -148,16 +148,25 @@ impl World {
     }
 
     pub fn with_limits(relay_count: u8, limits: Limits) -> Self {
+        Self::start(relay_count, 1, limits)
+    }
+
+    /// Relay `i` is in zone `i % zone_count`.
+    pub fn with_zones(relay_count: u8, zone_count: usize) -> Self {
+        Self::start(relay_count, zone_count, Limits::default())
+    }
+
+    fn start(relay_count: u8, zone_count: usize, limits: Limits) -> Self {
         let operator_key = SigningKey::from_seed(&[200; 32]);
         let keys: Vec<_> =
             (0..relay_count).map(|index| SigningKey::from_seed(&[index; 32])).collect();
-        let to_entry = |key: &SigningKey| RelayEntry {
+        let to_entry = |(index, key): (usize, &SigningKey)| RelayEntry {
             id: key.public_key(),
             address: String::new(),
-            zone: String::new(),
+            zone: (index % zone_count).to_string(),
             is_draining: false,
         };
-        let relays = keys.iter().map(to_entry).collect();
+        let relays = keys.iter().enumerate().map(to_entry).collect();
         let directory = Directory { version: 1, relays, ..Directory::default() };
         let network = Network {
             format_version: NETWORK_FORMAT_VERSION,
