@@ -79,6 +79,10 @@ impl Tamperer<'_> {
                 | RelayFrame::OfferEvent { .. }
                 | RelayFrame::Fragment(_),
             ) => return 0,
+            // The relay's leases then claim that the control events which it omits do not exist.
+            (Some(Misbehavior::Omit), RelayFrame::LeaseTerms(terms)) if !terms.is_initial => {
+                return 0;
+            }
             (Some(Misbehavior::Corrupt), RelayFrame::Fragment(fragment)) if self.rng.random() => {
                 fragment.bytes = fragment.bytes.iter().map(|byte| !byte).collect();
             }

@@ -55,6 +55,24 @@ fn relay_that_hides_the_removal_causes_no_leak() {
 }
 
 #[test]
+fn lease_of_one_relay_that_hides_the_removal_is_no_evidence() {
+    let (sender, relay_count) = (2, 6);
+    for relay in 0..relay_count {
+        let setup = Setup { relay_count, untrusted_relay: Some(relay), ..Setup::default() };
+        let mut run = Run::start_with(&setup, 3, 3);
+        let honest_relays = (0..relay_count).filter(|other| *other != relay).map(Node::Relay);
+        run.apply(Step::CutLinks(Node::Device(sender), honest_relays.collect()));
+        run.wait(20_000);
+        run.apply(Step::SetMisbehavior(Some(Misbehavior::Omit)));
+        run.remove(0, 1);
+        run.wait(12_000);
+        run.send_sealed(sender);
+        assert!(run.list_messages(sender)[0].sealed_unsynced);
+        run.finish();
+    }
+}
+
+#[test]
 fn relay_that_strips_the_wrap_of_the_key_above_a_removal_causes_no_leak() {
     for (seed, relay) in (0..6).zip((0..RELAY_COUNT).cycle()) {
         let mut run = start_run(seed, relay);
