@@ -31,6 +31,9 @@ const MAX_DORMANT_ROOTS: usize = 64;
 const MAX_EXPIRIES_PER_POLL: usize = 4096;
 /// The longest delay of a request for an event that a caller waits for, or that a new source may have.
 const ATTENDED_DELAY: Duration = Duration::from_secs(2);
+/// A new source expedites 16,384 roots within ten seconds. Millions would block the writer at each connection.
+const MAX_EXPEDITED_PAGE_COUNT: usize = 32;
+const EXPEDITED_PAGE_INTERVAL_MS: u64 = 250;
 /// The due time of a root that is known to exist and awaits a request. It is never passed over.
 const IMMEDIATE_MS: u64 = 0;
 
@@ -101,12 +104,20 @@ impl Batch<'_> {
     }
 
     /// Ends the backoff of the missing events that would wait longest, because a source has appeared.
+    /// They become due in pages, each of which one poll takes whole.
     pub fn expedite_requests(&mut self) -> Result<(), Error> {
         let update = formatcp!(
             "UPDATE gate_conditions SET due_ms = ?1 WHERE number IN (SELECT number FROM gate_conditions
              WHERE state = {ROOT} AND due_ms > ?1 AND +facet = 0 ORDER BY due_ms DESC LIMIT ?2)"
         );
-        self.execute(update, (self.compute_due_ms(ATTENDED_DELAY), MAX_TIMELY_ROOTS)).map(drop)
+        let mut due_ms = self.compute_due_ms(ATTENDED_DELAY);
+        for _ in 0..MAX_EXPEDITED_PAGE_COUNT {
+            if self.execute(update, (due_ms, MAX_TIMELY_ROOTS))? < MAX_TIMELY_ROOTS {
+                break;
+            }
+            due_ms += EXPEDITED_PAGE_INTERVAL_MS;
+        }
+        Ok(())
     }
 
     /// Lists up to `max_count` missing events after `cursor`, whatever their backoff, and advances it.

@@ -391,6 +391,24 @@ fn caller_that_waits_and_a_new_source_end_the_backoff() {
 }
 
 #[test]
+fn new_source_ends_the_backoff_of_thousands_of_roots() {
+    let mut store = Store::new(Limits::default());
+    for first in (0..2000).step_by(500) {
+        let events =
+            (first..first + 500).map(|number| build_event(10_000 + number, true, &[number]));
+        store.offer(events).unwrap();
+        store.poll(Duration::from_millis(300));
+    }
+    // Steps of the first interval keep every page of roots timely.
+    (0..6000).for_each(|_| _ = store.poll(Duration::from_millis(100)));
+    let mut batch = store.begin();
+    batch.expedite_requests().unwrap();
+    batch.commit().unwrap();
+    let ids = BTreeSet::from_iter((0..40).flat_map(|_| store.poll(Duration::from_millis(100))));
+    assert_eq!(ids.len(), 2000);
+}
+
+#[test]
 fn secret_is_requested_after_its_waiters_have_expired_and_8000_return_at_once() {
     let (limits, secret) = (Limits::default(), Condition { id: build_id(0), condition_kind: 1 });
     let mut store = Store::new(limits);
