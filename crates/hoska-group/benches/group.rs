@@ -242,7 +242,7 @@ fn measure_branches(
     let mut apply_branch = || {
         history.append(branches.pop().ok_or("no branch is left")?)?;
         let unaware_count = history.group.list_unaware_devices().len();
-        Ok((history.group.find_merge_duty(observer, None).is_some(), unaware_count))
+        Ok((history.group.find_merge_duty(observer, false).is_some(), unaware_count))
     };
     (0..branch_count).try_for_each(|_| apply_branch().map(drop))?;
     let name = format!("apply a change beside {branch_count} branches, additions: {has_additions}");

@@ -243,8 +243,8 @@ impl Transaction<'_> {
     }
 
     fn find_merge_duty(&self, group: &Group) -> Result<Option<MergeDuty>, Error> {
-        let live_key = self.memory.find_live_key(group.id());
-        Ok(group.find_merge_duty(self.get_signer()?.as_local(), live_key))
+        let has_live_key = self.memory.find_live_key(group.id()).is_some();
+        Ok(group.find_merge_duty(self.get_signer()?.as_local(), has_live_key))
     }
 
     /// Advances the merge timers by `elapsed`. A live connection can lag, so a device whose turn has come

@@ -294,7 +294,8 @@ impl Transaction<'_> {
             return Ok(false);
         }
         let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        Ok(self.memory.find_live_key(topic).is_some_and(|id| group.is_concurrent_change(id))
+        Ok(self.memory.find_live_key(topic).is_some()
+            && group.has_unmerged_changes()
             && group.list_decisions(user, SyncProgress::Control, &[]).is_empty()
             && !group.is_successor(user))
     }

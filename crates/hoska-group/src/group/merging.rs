@@ -66,19 +66,14 @@ impl Group {
     /// Returns when `local` should author a key that follows all branches: if the last key of a branch
     /// that needs one is its own, or if that is urgent.
     ///
-    /// `live_key` is its last key, if it has just uploaded that. The authors of concurrent changes are then
-    /// connected and all need a common key, so only that of the deepest one makes it at once.
-    pub fn find_merge_duty(
-        &self,
-        local: LocalDevice,
-        live_key: Option<EventId>,
-    ) -> Option<MergeDuty> {
+    /// `has_live_key` is true if it has just uploaded a key. The authors of concurrent changes are then
+    /// connected and all need a common key, so only one of them makes it at once.
+    pub fn find_merge_duty(&self, local: LocalDevice, has_live_key: bool) -> Option<MergeDuty> {
         let (frontier, own) = (self.get_frontier(), local.to_author());
         let is_own = |&key: &NodeIndex| *self.dag[key].author == own;
-        let mut keys = frontier.unmerged_keys.iter();
-        let live_key = live_key.filter(|&id| self.is_concurrent_change(id));
-        if live_key.is_none() {
-            keys.find(|key| key.is_urgent || is_own(&key.index))?;
+        let leading_key = has_live_key.then(|| self.find_leading_key()).flatten();
+        if leading_key.is_none() {
+            frontier.unmerged_keys.iter().find(|key| key.is_urgent || is_own(&key.index))?;
         }
         let sort_keys = |mut keys: Vec<NodeIndex>| {
             keys.sort_by_key(|&key| (self.dag[key].epoch, self.dag[key].id));
@@ -88,30 +83,37 @@ impl Group {
         let last_keys = sort_keys(self.dag.list_maximal_keys(&frontier.heads));
         let rank = match last_keys.iter().rev().position(is_own) {
             Some(rank) => rank,
+            None if leading_key.is_some() => last_keys.len(),
             None => last_keys.len() + self.get_current_view().find_index(own).unwrap_or(0),
         };
-        let mut change_keys = last_keys.iter().rev().filter(|&&key| self.ends_authors_change(key));
-        let is_first_merge = match live_key {
-            Some(_) => change_keys.next().is_some_and(is_own),
-            None => last_keys.len() > 1 && change_keys.any(is_own),
+        let is_first_merge = match leading_key {
+            Some(key) => is_own(&key),
+            None => {
+                last_keys.len() > 1
+                    && last_keys.iter().any(|key| is_own(key) && self.ends_authors_change(*key))
+            }
         };
         let unmerged_keys = frontier.unmerged_keys.iter().map(|key| key.index);
-        let key_ids =
-            sort_keys(unmerged_keys.chain(live_key.and_then(|id| self.dag.find_key(id))).collect());
+        let key_ids = sort_keys(unmerged_keys.chain(leading_key).collect());
         Some(MergeDuty {
             turn: if is_first_merge { 0 } else { 1 + (rank + 1).ilog2() },
             key_ids: key_ids.into_iter().map(|key| self.dag[key].id).collect(),
         })
     }
 
-    /// Returns true if `key_id` is the last key of a branch and follows its author's change, and no key
-    /// has the changes of all branches.
-    pub fn is_concurrent_change(&self, key_id: EventId) -> bool {
+    /// Returns true if branches have concurrent changes, and no key has them all.
+    pub fn has_unmerged_changes(&self) -> bool {
+        self.find_leading_key().is_some()
+    }
+
+    /// Returns the deepest of their last keys that follows its author's change. That author merges.
+    fn find_leading_key(&self) -> Option<NodeIndex> {
         let last_keys = self.dag.list_maximal_keys(&self.get_frontier().heads);
-        let key = self.dag.find_key(key_id).filter(|key| last_keys.contains(key));
-        last_keys.len() > 1
-            && key.is_some_and(|key| self.ends_authors_change(key))
-            && self.find_complete_key().is_none()
+        if last_keys.len() < 2 || self.find_complete_key().is_some() {
+            return None;
+        }
+        let change_keys = last_keys.into_iter().filter(|&key| self.ends_authors_change(key));
+        change_keys.max_by_key(|&key| (self.dag[key].epoch, self.dag[key].id))
     }
 
     /// Returns true if the author of `key` has made a change, and only unbranched events since. Only
