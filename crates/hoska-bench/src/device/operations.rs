@@ -1,6 +1,6 @@
 //! Performs the operations of a plan through the device's public interface.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -8,6 +8,7 @@ use hoska_device::model::{
     EventId, EventKind, FeedEntry, GroupId, MAX_PAGE_LENGTH, MembershipAction, NewMessage, Role,
     UserId,
 };
+use hoska_device::transfer::BatchImporter;
 use hoska_device::{Admission, Engine, Error};
 use hoska_wire::{Class, Envelope};
 
@@ -186,8 +187,9 @@ impl Application {
 
     async fn inject_orphans(&self, timeline_index: usize, count: u32) -> Result<()> {
         let rng = derive_rng(self.plan.seed, "orphans", timeline_index as u64);
+        let mut importer = BatchImporter::new(self.device.clone());
         for batch in synthetic::generate_orphans(rng, count as usize) {
-            self.device.call(|engine| engine.import(batch)).await?;
+            importer.import_batch(batch, BTreeSet::new()).await?;
         }
         self.append(&Entry::OrphansImported { timeline_index, count: count.into() })
     }

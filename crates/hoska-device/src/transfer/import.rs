@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
+use std::sync::Arc;
 
 use hoska_wire::{Class, Envelope, Topic};
+use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
 use super::completeness::{Completeness, MAX_EXPORT_COUNT, Verdict};
 use super::export::read_network_id;
 use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
 use super::report::{Defect, ImportReport, InvalidLine};
+use super::writer_share::BatchImporter;
 use crate::Device;
 use hoska_base::model::ImportCounts;
 use hoska_base::{Error, ErrorCategory};
@@ -27,6 +30,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// tokio runtime. After an error, earlier batches stay imported, and repeating the import is safe.
 pub struct Importer {
     device: Device,
+    batch_importer: Arc<Mutex<BatchImporter>>,
     decoder: Decoder,
     commit: Option<JoinHandle<Result<ImportCounts, Error>>>,
     /// The messages in the batch of `commit`.
@@ -40,6 +44,7 @@ impl Importer {
     /// Starts an import.
     pub fn new(device: Device) -> Self {
         Self {
+            batch_importer: Arc::new(Mutex::new(BatchImporter::new(device.clone()))),
             device,
             decoder: Decoder::default(),
             commit: None,
@@ -98,17 +103,14 @@ impl Importer {
     async fn start_commit(&mut self) -> Result<(), Error> {
         self.wait_for_commit().await?;
         let foreign_topics = self.decoder.list_foreign_topics(read_network_id(&self.device).await?);
-        let (device, batch) = (self.device.clone(), self.decoder.take_batch());
+        let (importer, batch) = (self.batch_importer.clone(), self.decoder.take_batch());
         if !batch.is_empty() {
             let messages = batch
                 .iter()
                 .filter(|it| matches!(it.header().class, Class::Urgent | Class::Message));
             self.pending_messages = messages.cloned().collect();
-            let commit = async move {
-                device
-                    .call(move |engine| engine.import_with_foreign_topics(batch, &foreign_topics))
-                    .await
-            };
+            let commit =
+                async move { importer.lock().await.import_batch(batch, foreign_topics).await };
             self.commit = Some(tokio::spawn(commit));
         }
         Ok(())

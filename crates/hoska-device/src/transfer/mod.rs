@@ -8,9 +8,11 @@ mod export;
 mod import;
 mod line;
 mod report;
+mod writer_share;
 
 pub use export::Exporter;
 pub use hoska_unix::VerifiedFile;
 pub use import::{Importer, MAX_REPORTED_LINES};
 pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
 pub use report::{Defect, DefectKind, ImportReport, InvalidLine};
+pub use writer_share::BatchImporter;
