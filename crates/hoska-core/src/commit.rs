@@ -10,7 +10,8 @@ use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
 
 use crate::Engine;
-use crate::events::ingest::Source;
+use crate::events::admission::Source;
+use crate::events::damage::request_damaged;
 use crate::group_commit::WORK_RETRY_DELAY;
 use crate::transaction::Transaction;
 use hoska_base::{Error, ErrorCategory};
@@ -210,7 +211,11 @@ impl Engine {
 
     /// The operation that has found the damage is rolled back, so the request needs a transaction.
     pub fn request_damaged(&mut self, ids: &[EventId]) -> Result<(), Error> {
-        self.transact(|transaction| ids.iter().try_for_each(|&id| transaction.request_damaged(id)))
+        self.transact(|transaction| {
+            ids.iter().try_for_each(|&id| {
+                request_damaged(&mut transaction.gate, &mut transaction.buckets, id)
+            })
+        })
     }
 
     /// A refused transaction may have spilled pages into the WAL, which keeps their space.

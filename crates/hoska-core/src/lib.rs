@@ -29,11 +29,13 @@ mod events;
 mod group_commit;
 mod groups;
 mod identity;
+mod ingest;
 mod membership;
 mod memory;
 mod messages;
 mod outbox;
 mod paging;
+mod queries;
 mod row_cache;
 mod rows;
 mod staging;
@@ -42,6 +44,7 @@ mod suspensions;
 mod sync_clock;
 mod sync_store;
 mod transaction;
+mod transfer;
 mod tuning;
 #[cfg(unix)]
 mod unix;
@@ -49,9 +52,9 @@ mod unix;
 use std::collections::BTreeSet;
 use std::path::Path;
 
-pub use crate::events::transfer::ExportCursor;
 pub use crate::membership::admission::Admission;
 pub use crate::membership::batches::MAX_BATCH_DELAY;
+pub use crate::transfer::ExportCursor;
 use hoska_gate::Gate;
 pub use hoska_gate::Limits;
 use hoska_group::{

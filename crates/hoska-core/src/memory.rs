@@ -15,10 +15,10 @@ use hoska_wire::{EventId, ShortId, Topic};
 use lru::LruCache;
 
 use crate::Environment;
-use crate::events::repair::AnswerLog;
 use crate::groups::keyring::KeyAccess;
 use crate::groups::merge_schedule::MergeSchedule;
 use crate::groups::revocation_order::RevocationOrder;
+use crate::ingest::repair::AnswerLog;
 use crate::membership::batches::ChangeBatches;
 use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use hoska_gate::Batch;
+use hoska_gate::Tables;
 
 use hoska_base::Error;
 
@@ -12,9 +12,9 @@ use hoska_base::Error;
 pub trait CachedRow: Default {
     type Key: Copy + Ord + Hash;
 
-    fn load(batch: &Batch<'_>, key: Self::Key) -> Result<Option<Self>, Error>;
+    fn load(tables: &Tables<'_>, key: Self::Key) -> Result<Option<Self>, Error>;
 
-    fn store(&self, batch: &Batch<'_>, key: Self::Key) -> Result<(), Error>;
+    fn store(&self, tables: &Tables<'_>, key: Self::Key) -> Result<(), Error>;
 }
 
 #[derive(Default)]
@@ -22,28 +22,28 @@ pub struct RowCache<R: CachedRow>(HashMap<<R as CachedRow>::Key, R>);
 
 impl<R: CachedRow> RowCache<R> {
     /// Returns a copy of the row with `key`.
-    pub fn get_row(&self, batch: &Batch<'_>, key: R::Key) -> Result<R, Error>
+    pub fn get_row(&self, tables: &Tables<'_>, key: R::Key) -> Result<R, Error>
     where
         R: Clone,
     {
         match self.0.get(&key) {
             Some(row) => Ok(row.clone()),
-            None => Ok(R::load(batch, key)?.unwrap_or_default()),
+            None => Ok(R::load(tables, key)?.unwrap_or_default()),
         }
     }
 
     /// Returns the row with `key`, which [`Self::flush`] writes back.
-    pub fn edit_row(&mut self, batch: &Batch<'_>, key: R::Key) -> Result<&mut R, Error> {
+    pub fn edit_row(&mut self, tables: &Tables<'_>, key: R::Key) -> Result<&mut R, Error> {
         Ok(match self.0.entry(key) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(R::load(batch, key)?.unwrap_or_default()),
+            Entry::Vacant(entry) => entry.insert(R::load(tables, key)?.unwrap_or_default()),
         })
     }
 
     /// Stores the rows in key order, so that the file does not depend on the seed of the hash.
-    pub fn flush(&mut self, batch: &Batch<'_>) -> Result<(), Error> {
+    pub fn flush(&mut self, tables: &Tables<'_>) -> Result<(), Error> {
         let mut rows = Vec::from_iter(self.0.drain());
         rows.sort_unstable_by_key(|(key, _)| *key);
-        rows.iter().try_for_each(|(key, row)| row.store(batch, *key))
+        rows.iter().try_for_each(|(key, row)| row.store(tables, *key))
     }
 }

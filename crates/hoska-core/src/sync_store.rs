@@ -11,9 +11,10 @@ use hoska_wire::{
 };
 
 use crate::Engine;
-use crate::events::repair::MIN_POLL_INTERVAL;
+use crate::events::ConditionKind;
 use crate::groups::state::EpochRange;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::ingest::repair::MIN_POLL_INTERVAL;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_sync::store::{
     Changes, LookupOutcomes, PeerStore, Presence, Request, SyncStore, SyncTime, TopicInterest,
@@ -47,17 +48,16 @@ impl SyncStore for Engine {
 
     fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error> {
         self.transact(|transaction| match transaction.sum_withheld(topic)?.is_empty() {
-            true => transaction.record_saved_imports(topic),
+            true => {
+                transaction.imports.record_saved_imports(topic, &mut transaction.memory.changes)
+            }
             false => Ok(()),
         })
     }
 
     fn get_first_imported_epoch(&mut self, topic: Topic) -> Result<Epoch, Error> {
         self.transact(|transaction| {
-            let query = "SELECT first_epoch FROM carried_topics WHERE topic = ?";
-            let first_epoch =
-                transaction.gate.query_optional(query, [topic.0], |row| row.get(0))?;
-            Ok(first_epoch.unwrap_or(Epoch::MAX))
+            Ok(transaction.imports.find_first_epoch(topic)?.unwrap_or(Epoch::MAX))
         })
     }
 
@@ -75,7 +75,7 @@ impl SyncStore for Engine {
         class: Class,
         epoch: Epoch,
     ) -> Result<bool, Error> {
-        self.transact(|transaction| transaction.has_unexpired_import(topic, class, epoch))
+        self.transact(|transaction| transaction.retention.has_unexpired_import(topic, class, epoch))
     }
 
     fn filter_unlisted_epochs(
@@ -83,8 +83,8 @@ impl SyncStore for Engine {
         topic: Topic,
         epochs: &[ExpiredEpoch],
     ) -> Result<Vec<ExpiredEpoch>, Error> {
-        let epochs = if self.has_retention() { epochs } else { &[] };
-        self.transact(|transaction| transaction.filter_unlisted_epochs(topic, epochs))
+        let epochs = if self.network.has_retention() { epochs } else { &[] };
+        self.transact(|transaction| transaction.retention.filter_unlisted_epochs(topic, epochs))
     }
 
     fn record_tombstones(
@@ -93,7 +93,10 @@ impl SyncStore for Engine {
         page: &[Tombstone],
         listed_epochs: &[ExpiredEpoch],
     ) -> Result<(), Error> {
-        self.transact(|transaction| transaction.record_tombstones(topic, page, listed_epochs))
+        self.transact(|transaction| {
+            transaction.discard_expired_receipts(page)?;
+            transaction.retention.record_tombstones(topic, page, listed_epochs)
+        })
     }
 
     fn record_denied_events(&mut self, ids: &[ShortId]) -> bool {
@@ -102,8 +105,8 @@ impl SyncStore for Engine {
 
     fn record_expired(&mut self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
         // Unless the signed directory sets a retention period, `counts` can only be forged.
-        let counts = if self.has_retention() { counts } else { &[] };
-        self.transact(|transaction| transaction.record_expired(topic, counts))
+        let counts = if self.network.has_retention() { counts } else { &[] };
+        self.transact(|transaction| transaction.retention.record_expired(topic, counts))
     }
 
     fn set_control_synced(&mut self, topic: Topic, is_synced: bool) {
@@ -190,7 +193,7 @@ impl SyncStore for Engine {
 
     fn list_digests(&mut self, topic: Topic, class: Class) -> Result<Vec<(Epoch, Digest)>, Error> {
         self.transact(|transaction| {
-            let mut digests = transaction.list_digests(topic, class)?;
+            let mut digests = transaction.buckets.list_digests(topic, class)?;
             if class == Class::Control {
                 let withheld = transaction.sum_withheld(topic)?;
                 digests.retain_mut(|(epoch, digest)| {
@@ -210,7 +213,7 @@ impl SyncStore for Engine {
     ) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
             let withheld_ids = transaction.load_withheld_ids()?;
-            let mut ids = transaction.list_ids(topic, class, epoch)?;
+            let mut ids = transaction.buckets.list_ids(topic, class, epoch)?;
             ids.retain(|id| !withheld_ids.contains(id));
             Ok(ids)
         })
@@ -222,7 +225,7 @@ impl SyncStore for Engine {
         after: Option<EventId>,
         max_count: usize,
     ) -> Result<Vec<EventId>, Error> {
-        self.transact(|transaction| transaction.list_id_page(bucket, after, max_count))
+        self.transact(|transaction| transaction.buckets.list_id_page(bucket, after, max_count))
     }
 
     fn sort_by_arrival(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
@@ -278,7 +281,7 @@ impl SyncStore for Engine {
             let withheld_ids = transaction.load_withheld_ids()?;
             for &id in ids.iter().filter(|id| !withheld_ids.contains(id)) {
                 if transaction.gate.get_state(id)? != Some(State::Settled(Outcome::Rejected))
-                    && let Some(envelope) = transaction.find_uploadable_envelope(id)?
+                    && let Some(envelope) = transaction.imports.find_uploadable_envelope(id)?
                 {
                     envelopes.push(transaction.complete_key(envelope)?);
                 }
@@ -455,8 +458,7 @@ impl Transaction<'_> {
 
     fn list_topics(&self) -> Result<Vec<TopicInterest>, Error> {
         let read_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
-        let forwarded_topics =
-            BTreeSet::from_iter(read_topics("SELECT topic FROM carried_topics")?);
+        let forwarded_topics = self.imports.list_topics()?;
         let build_interest = |topic, mode, last_epoch, message_epochs| TopicInterest {
             topic,
             mode,

@@ -7,33 +7,29 @@ use hoska_gate::Batch;
 use hoska_group::Author;
 use hoska_wire::{Network, RelayId, Topic};
 
-use crate::events::buckets::Bucket;
-use crate::events::chains::ChainEnds;
-use crate::events::verifier::Verifier;
+use crate::events::buckets::Buckets;
+use crate::events::chains::Chains;
+use crate::events::imports::Imports;
+use crate::events::records::Records;
+use crate::events::retention::Retention;
+use crate::events::unverified_imports::UnverifiedImports;
 use crate::memory::Memory;
 use crate::messages::acknowledgments::AcknowledgmentQueue;
 use crate::messages::duplicates::Block;
+use crate::messages::verifier::Verifier;
 use crate::row_cache::RowCache;
 use hoska_base::Error;
 use hoska_store::reserve::Priority;
 
-/// What events wait for besides other events. The values are stored.
-pub enum ConditionKind {}
-
-impl ConditionKind {
-    /// The control key of the create or key event.
-    pub const CONTROL_KEY: u8 = 1;
-    /// The secret of the key event.
-    pub const SECRET: u8 = 2;
-    /// The link of this device to a user; the ID is that of the inbox.
-    pub const LINK: u8 = 3;
-    /// A later release, or any other reason to evaluate an event again; the ID is the topic.
-    pub const UPGRADE: u8 = 4;
-}
-
 /// A gate batch with the device's own tables. The modules of the engine each add their methods.
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
+    pub records: Records<'a>,
+    pub buckets: Buckets<'a>,
+    pub chains: Chains<'a>,
+    pub imports: Imports<'a>,
+    pub unverified_imports: UnverifiedImports<'a>,
+    pub retention: Retention<'a>,
     pub memory: &'a mut Memory,
     network: &'a Network,
     listed_relays: OnceCell<BTreeSet<RelayId>>,
@@ -43,8 +39,6 @@ pub struct Transaction<'a> {
     pub priority: Priority,
     /// Whether a large batch may not fit on the disk.
     pub is_space_short: bool,
-    pub buckets: RowCache<Bucket>,
-    pub chains: RowCache<ChainEnds>,
     pub draft_blocks: RowCache<Block>,
     pub verifier: Verifier,
     pub acknowledgments: AcknowledgmentQueue,
@@ -64,14 +58,18 @@ impl<'a> Transaction<'a> {
         Self {
             previous_upload_number: memory.last_upload_number,
             verifier: Verifier::new(memory.environment.platform.get_thread_pool()),
+            records: Records::new(*gate),
+            buckets: Buckets::new(*gate),
+            chains: Chains::new(*gate),
+            imports: Imports::new(*gate),
+            unverified_imports: UnverifiedImports::new(*gate),
+            retention: Retention::new(*gate),
             gate,
             memory,
             network,
             listed_relays: OnceCell::new(),
             priority: Priority::Essential,
             is_space_short: false,
-            buckets: RowCache::default(),
-            chains: RowCache::default(),
             draft_blocks: RowCache::default(),
             acknowledgments: AcknowledgmentQueue::new(),
             changed_groups: BTreeSet::new(),
@@ -108,8 +106,8 @@ impl<'a> Transaction<'a> {
     }
 
     fn flush_rows(&mut self) -> Result<(), Error> {
-        self.buckets.flush(&self.gate)?;
-        self.chains.flush(&self.gate)?;
+        self.buckets.flush()?;
+        self.chains.flush()?;
         self.draft_blocks.flush(&self.gate)
     }
 

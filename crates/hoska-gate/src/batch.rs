@@ -11,7 +11,7 @@ use crate::counters::{Counters, Counts};
 use crate::feed::{Change, IS_OUTCOME};
 use crate::filter::{AbsenceFilter, Index};
 use crate::outcome_cache::OutcomeCache;
-use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State};
+use crate::{Candidate, Condition, Error, Event, Gate, Origin, Outcome, Ready, State, Tables};
 
 /// The annotation of an opaque event that was not pinned. That of a pinned one is empty.
 const UNPINNED_ANNOTATION: &[u8] = &[1];
@@ -19,7 +19,7 @@ const UNPINNED_ANNOTATION: &[u8] = &[1];
 /// A transaction on the gate. Dropping it rolls everything back.
 pub struct Batch<'a> {
     pub(crate) gate: &'a mut Gate,
-    pub(crate) connection: &'a Connection,
+    pub(crate) tables: Tables<'a>,
     pub(crate) counters: Counters,
     /// The current held count of each topic that this batch has touched.
     pub(crate) held_counts: BTreeMap<Topic, u64>,
@@ -35,7 +35,7 @@ impl<'a> Batch<'a> {
         // Unlike `Connection::savepoint`, this compiles no SQL, which would cost as much as a read.
         connection.prepare_cached("SAVEPOINT gate")?.execute([])?;
         Ok(Self {
-            connection,
+            tables: Tables { connection },
             counters: gate.counters,
             outcomes: gate.outcomes,
             gate,

@@ -4,7 +4,6 @@ use const_format::formatcp;
 use hoska_wire::{EventId, Topic};
 
 use crate::condition_state::{ABANDONED, DORMANT, ROOT};
-use crate::feed::IS_OUTCOME;
 use crate::{Batch, Condition, Entry, Error};
 
 impl Batch<'_> {
@@ -29,16 +28,6 @@ impl Batch<'_> {
             self.execute("INSERT INTO gate_log VALUES (?, ?, ?, ?, NULL, ?)", row)?;
         }
         Ok(())
-    }
-
-    /// Returns the length of a settled event's payload, without reading it.
-    pub fn find_payload_length(&self, id: EventId) -> Result<Option<usize>, Error> {
-        let query = formatcp!(
-            "SELECT ifnull(length(payload),
-                 (SELECT length(payload) FROM gate_payloads WHERE position = gate_log.position))
-             FROM gate_log WHERE id = ? AND {IS_OUTCOME}"
-        );
-        self.query_optional(query, [id.0], |row| row.get(0))
     }
 
     /// Requests a settled event until [`Self::restore_payload`].

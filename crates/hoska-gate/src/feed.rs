@@ -6,7 +6,7 @@ use hoska_wire::EventId;
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 
-use crate::{Batch, Error, Outcome, PAYLOAD_HEAD_LENGTH};
+use crate::{Batch, Error, Outcome, PAYLOAD_HEAD_LENGTH, Tables};
 
 /// The condition of the partial index `gate_log_by_id`, which a query must repeat to use it.
 pub(crate) const IS_OUTCOME: &str = "change < 3";
@@ -70,36 +70,7 @@ impl Entry {
     }
 }
 
-impl Batch<'_> {
-    /// Appends a [`Change::Flagged`] entry.
-    pub fn record_flag(&mut self, id: EventId) -> Result<(), Error> {
-        self.counters.notes += 1;
-        self.append_entry(Change::Flagged, id, &[], None, &[])
-    }
-
-    /// Reads entries with a sequence above `after`, up to `max_count` and about `max_bytes`.
-    pub fn read_feed(
-        &self,
-        after: u64,
-        max_count: usize,
-        max_bytes: usize,
-    ) -> Result<Vec<Entry>, Error> {
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT * FROM gate_entries WHERE sequence > ? ORDER BY sequence")?;
-        let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
-        for entry in rows.take(max_count) {
-            let entry = entry?;
-            byte_count += entry.payload.len();
-            entries.push(entry);
-            if byte_count >= max_bytes {
-                break;
-            }
-        }
-        Ok(entries)
-    }
-
+impl Tables<'_> {
     /// Returns the entry with `sequence`.
     pub fn get_entry(&self, sequence: u64) -> Result<Option<Entry>, Error> {
         self.query_optional(
@@ -179,6 +150,61 @@ impl Batch<'_> {
              UNION ALL SELECT payload FROM gate_waiters WHERE id = ?1 AND NOT is_expired"
         );
         self.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
+    }
+
+    /// Returns the length of a settled event's payload, without reading it.
+    pub fn find_payload_length(&self, id: EventId) -> Result<Option<usize>, Error> {
+        let query = formatcp!(
+            "SELECT ifnull(length(payload),
+                 (SELECT length(payload) FROM gate_payloads WHERE position = gate_log.position))
+             FROM gate_log WHERE id = ? AND {IS_OUTCOME}"
+        );
+        self.query_optional(query, [id.0], |row| row.get(0))
+    }
+
+    /// Like [`Self::list_by_prefix`], for up to `max_count` expired events.
+    pub fn list_expired(
+        &self,
+        prefix: &[u8],
+        max_count: usize,
+    ) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
+        let (first, last) = EventId::bound_prefix(prefix);
+        self.query_all(
+            "SELECT id, payload FROM gate_waiters WHERE id BETWEEN ? AND ? AND +is_expired LIMIT ?",
+            (first.0, last.0, max_count),
+            |row| Ok((EventId(row.get(0)?), row.get(1)?)),
+        )
+    }
+}
+
+impl Batch<'_> {
+    /// Appends a [`Change::Flagged`] entry.
+    pub fn record_flag(&mut self, id: EventId) -> Result<(), Error> {
+        self.counters.notes += 1;
+        self.append_entry(Change::Flagged, id, &[], None, &[])
+    }
+
+    /// Reads entries with a sequence above `after`, up to `max_count` and about `max_bytes`.
+    pub fn read_feed(
+        &self,
+        after: u64,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Error> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT * FROM gate_entries WHERE sequence > ? ORDER BY sequence")?;
+        let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for entry in rows.take(max_count) {
+            let entry = entry?;
+            byte_count += entry.payload.len();
+            entries.push(entry);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
     }
 
     /// Replaces the payload of a settled or held event with a more complete copy.

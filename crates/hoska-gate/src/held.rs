@@ -149,20 +149,6 @@ impl Batch<'_> {
         )
     }
 
-    /// Like [`Batch::list_by_prefix`], for up to `max_count` expired events.
-    pub fn list_expired(
-        &self,
-        prefix: &[u8],
-        max_count: usize,
-    ) -> Result<Vec<(EventId, Vec<u8>)>, Error> {
-        let (first, last) = EventId::bound_prefix(prefix);
-        self.query_all(
-            "SELECT id, payload FROM gate_waiters WHERE id BETWEEN ? AND ? AND +is_expired LIMIT ?",
-            (first.0, last.0, max_count),
-            |row| Ok((EventId(row.get(0)?), row.get(1)?)),
-        )
-    }
-
     /// Expires up to `max_count` unpinned events that wait for a condition; returns how many.
     pub(crate) fn expire_waiters(&mut self, number: i64, max_count: usize) -> Result<usize, Error> {
         let waiters = self.query_all(

@@ -32,6 +32,7 @@ pub use counters::Counts;
 pub use feed::{Change, Entry};
 pub use orphans::{MissingCursor, Root};
 use outcome_cache::OutcomeCache;
+pub use sql::Tables;
 
 /// Creates the gate's tables.
 pub const SCHEMA: &str = include_str!("schema.sql");

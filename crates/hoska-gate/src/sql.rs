@@ -1,10 +1,27 @@
 //! Cached statements in a batch's transaction, for the gate's tables and the caller's.
 
-use rusqlite::{OptionalExtension, Params, Row};
+use std::ops::Deref;
+
+use rusqlite::{Connection, OptionalExtension, Params, Row};
 
 use crate::{Batch, Error};
 
-impl Batch<'_> {
+/// The part of a [`Batch`] that has no state in memory: SQL, and reads of stored events. A copy lets
+/// the owner of some tables use them without the right to change the states of events.
+#[derive(Clone, Copy)]
+pub struct Tables<'a> {
+    pub(crate) connection: &'a Connection,
+}
+
+impl<'a> Deref for Batch<'a> {
+    type Target = Tables<'a>;
+
+    fn deref(&self) -> &Tables<'a> {
+        &self.tables
+    }
+}
+
+impl Tables<'_> {
     /// Runs a cached statement in this transaction and returns the number of changed rows.
     pub fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, Error> {
         Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)

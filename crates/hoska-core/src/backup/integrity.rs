@@ -3,7 +3,7 @@
 use hoska_wire::EventId;
 use rusqlite::Connection;
 
-use crate::events::damage::is_damaged;
+use crate::events::records::is_damaged;
 use hoska_base::Error;
 
 /// A later check finds the rest.

@@ -1,18 +1,13 @@
-//! Stored events. Only envelopes are stored, so reading a message decrypts it again.
-
-use std::sync::Arc;
+//! Stored envelopes, and what their feed entries store beside them.
 
 use bytes::Bytes;
-use hoska_gate::{Change, Entry};
-use hoska_group::{ControlKey, Message, RosterEntry, open_message};
-use hoska_wire::{Envelope, Epoch, EventId, Topic};
+use hoska_gate::{Batch, Tables};
+use hoska_group::ControlKey;
+use hoska_wire::{Envelope, Epoch, EventId};
 use serde::{Deserialize, Serialize};
 
-use super::damage::is_damaged;
-use crate::groups::keyring::{KeyAccess, ReadKey};
-use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_store::decode;
+use hoska_base::model::Sequence;
 
 /// What the feed entry of an applied event stores beside the envelope.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,65 +26,69 @@ pub struct Position {
     pub id: EventId,
 }
 
-/// An applied message or chunk, decrypted.
-pub struct StoredMessage {
-    pub sequence: u64,
-    pub envelope: Envelope,
-    pub key: Arc<ReadKey>,
-    pub author: RosterEntry,
-    pub body: Message,
-}
-
 pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
     Envelope::parse_stored(id, payload).map_err(|_| Error::DamagedEvent(id))
 }
 
-impl Transaction<'_> {
-    /// Returns a settled or held event, which may be [pruned](Envelope::is_pruned).
-    pub fn find_envelope(&self, id: EventId) -> Result<Option<Envelope>, Error> {
-        self.gate.find_payload(id)?.map(|payload| parse_envelope(id, payload)).transpose()
+/// Returns the event `id` if the stored `payload` still is that event.
+pub fn parse_intact(id: EventId, payload: Bytes) -> Option<Envelope> {
+    Envelope::parse(payload).ok().filter(|envelope| envelope.id() == id)
+}
+
+/// Returns whether the stored `payload` is neither the event `id` nor the header of a deleted one.
+pub fn is_damaged(id: EventId, payload: Bytes) -> bool {
+    !Envelope::parse(payload).is_ok_and(|envelope| envelope.id() == id || envelope.is_pruned())
+}
+
+/// Reads stored events, and owns the table `completed_events`.
+pub struct Records<'a> {
+    tables: Tables<'a>,
+}
+
+impl<'a> Records<'a> {
+    pub fn new(tables: Tables<'a>) -> Self {
+        Self { tables }
     }
 
-    /// Returns the event `id` if it is an applied message or chunk of the group `topic`, and
-    /// the user has not deleted it.
-    pub fn find_message(
-        &mut self,
-        topic: Topic,
-        id: EventId,
-    ) -> Result<Option<StoredMessage>, Error> {
-        match self.open_stored_message(topic, id) {
-            Err(error @ Error::Corrupt(_)) => Err(self.diagnose_event(id, error)),
-            result => result,
+    /// Returns a settled or held event, which may be [pruned](Envelope::is_pruned).
+    pub fn find_envelope(&self, id: EventId) -> Result<Option<Envelope>, Error> {
+        self.tables.find_payload(id)?.map(|payload| parse_envelope(id, payload)).transpose()
+    }
+
+    /// Returns whether the content of the settled event `id` is deleted, without loading a chunk.
+    pub fn is_pruned(&self, id: EventId) -> Result<bool, Error> {
+        const MAX_HEADER_LENGTH: usize = 256;
+        Ok(self.tables.find_payload_length(id)?.is_some_and(|length| length <= MAX_HEADER_LENGTH)
+            && self.find_envelope(id)?.is_some_and(|envelope| envelope.is_pruned()))
+    }
+
+    /// Returns the error for the stored event `id`, whose use has failed with `error`.
+    pub fn diagnose_event(&self, id: EventId, error: Error) -> Error {
+        match self.tables.find_payload(id).map(|payload| payload.map(|it| is_damaged(id, it))) {
+            Ok(Some(true)) => Error::DamagedEvent(id),
+            _ => error,
         }
     }
 
-    fn open_stored_message(
-        &mut self,
-        topic: Topic,
-        id: EventId,
-    ) -> Result<Option<StoredMessage>, Error> {
-        let Some(Entry { change: Change::Applied, sequence, annotation, payload, .. }) =
-            self.gate.find_entry(id)?
-        else {
-            return Ok(None);
-        };
-        let envelope = parse_envelope(id, payload)?;
-        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) = (
-            decode(&annotation)?,
-            envelope.header().key_id(),
-            envelope.topic() == topic && !envelope.is_pruned(),
-        ) else {
-            return match is_damaged(id, envelope.bytes().clone()) {
-                true => Err(Error::DamagedEvent(id)),
-                false => Ok(None),
-            };
-        };
-        let build_error = || Error::Corrupt(format!("applied message {id} is unreadable"));
-        let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {
-            return Err(build_error());
-        };
-        let body = open_message(&envelope, &key.content_key).map_err(|_| build_error())?;
-        let author = key.view.get_author(body.author_index).ok_or_else(build_error)?;
-        Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
+    /// Records that the stored event `id` has content which earlier exports may have lacked.
+    pub fn record_completion(&self, gate: &Batch, id: EventId) -> Result<(), Error> {
+        let row = (id.0, gate.get_counts().last_sequence);
+        Ok(self.tables.execute("REPLACE INTO completed_events VALUES (?, ?)", row).map(drop)?)
+    }
+
+    /// Lists a page of the events up to `sequence` that have been completed since, by ascending ID.
+    pub fn list_completed_events(
+        &self,
+        gate: &Batch,
+        sequence: Sequence,
+        after: Option<EventId>,
+        max_count: usize,
+    ) -> Result<Vec<EventId>, Error> {
+        let query = "SELECT id FROM completed_events WHERE id > ifnull(?2, x'') AND sequence >= ?1
+                     AND (SELECT sequence FROM gate_log WHERE id = completed_events.id AND change < 3) <= ?1
+                     ORDER BY id LIMIT ?3";
+        let sequence = sequence.min(gate.get_counts().last_sequence);
+        let parameters = (sequence, after.map(|id| id.0), max_count);
+        Ok(self.tables.query_all(query, parameters, |row| row.get(0).map(EventId))?)
     }
 }

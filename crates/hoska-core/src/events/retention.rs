@@ -1,14 +1,10 @@
 //! What the device knows of the messages that relays have deleted after their retention period.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use const_format::formatcp;
-use hoska_gate::State;
+use hoska_gate::Tables;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone};
-use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
+use hoska_wire::{Class, Epoch, EventId, KeyPrefix, Topic};
 
-use crate::Engine;
-use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_sync::store::MAX_TOMBSTONE_COUNT;
 
@@ -33,19 +29,22 @@ const MISSED_COUNTS: &str = formatcp!(
      ) AS counts"
 );
 
-impl Engine {
-    pub(crate) fn has_retention(&self) -> bool {
-        self.network.has_retention()
-    }
+/// The tables `expired_epochs`, `listed_epochs` and `tombstones`.
+pub struct Retention<'a> {
+    tables: Tables<'a>,
 }
 
-impl Transaction<'_> {
+impl<'a> Retention<'a> {
+    pub fn new(tables: Tables<'a>) -> Self {
+        Self { tables }
+    }
+
     /// Stores a relay's counts.
     pub fn record_expired(&self, topic: Topic, counts: &[(Epoch, u32)]) -> Result<(), Error> {
         let upsert = "INSERT INTO expired_epochs VALUES (?1, ?2, ?3)
                       ON CONFLICT DO UPDATE SET message_count = ?3 WHERE message_count < ?3";
         for &(epoch, message_count) in counts {
-            self.gate.execute(upsert, (topic.0, epoch, message_count))?;
+            self.tables.execute(upsert, (topic.0, epoch, message_count))?;
         }
         Ok(())
     }
@@ -58,7 +57,7 @@ impl Transaction<'_> {
         let query = "SELECT 1 FROM listed_epochs WHERE topic = ? AND epoch = ? AND hash = ?";
         let mut unlisted = Vec::new();
         for entry in epochs.iter().filter(|entry| entry.tombstones.count > 0) {
-            if !self.gate.has_row(query, (topic.0, entry.epoch, entry.tombstones.hash))? {
+            if !self.tables.has_row(query, (topic.0, entry.epoch, entry.tombstones.hash))? {
                 unlisted.push(*entry);
             }
         }
@@ -67,99 +66,27 @@ impl Transaction<'_> {
 
     /// Keeps the tombstones of stored chunks too, because the user can delete their content.
     pub fn record_tombstones(
-        &mut self,
+        &self,
         topic: Topic,
         page: &[Tombstone],
         listed_epochs: &[ExpiredEpoch],
     ) -> Result<(), Error> {
-        self.discard_expired_receipts(page)?;
         let query = "SELECT count(*) FROM tombstones WHERE topic = ?";
         let row_count: Option<u64> =
-            self.gate.query_optional(query, [topic.0], |row| row.get(0))?;
+            self.tables.query_optional(query, [topic.0], |row| row.get(0))?;
         let free_count = MAX_TOMBSTONE_COUNT.saturating_sub(row_count.unwrap_or(0));
         let insert = formatcp!(
             "INSERT OR IGNORE INTO tombstones SELECT ?1, ?2, ?3, short_id FROM (SELECT ?4 AS short_id)
              WHERE ?2 OR NOT {IS_OBTAINED}"
         );
         for &Tombstone { epoch, is_chunk, id } in page.iter().take(free_count as usize) {
-            self.gate.execute(insert, (topic.0, is_chunk, epoch, id.0))?;
+            self.tables.execute(insert, (topic.0, is_chunk, epoch, id.0))?;
         }
         for entry in listed_epochs {
             let row = (topic.0, entry.epoch, entry.tombstones.hash);
-            self.gate.execute("REPLACE INTO listed_epochs VALUES (?, ?, ?)", row)?;
+            self.tables.execute("REPLACE INTO listed_epochs VALUES (?, ?, ?)", row)?;
         }
         Ok(())
-    }
-
-    /// Returns true if relays have deleted any of `chunk_ids`. A tombstone does not show that, because
-    /// a member may have uploaded the chunk again, so a replica must also have denied having it.
-    pub fn has_expired_chunk(
-        &mut self,
-        topic: Topic,
-        chunk_ids: &[EventId],
-    ) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM tombstones WHERE topic = ? AND is_chunk = 1 AND short_id = ?";
-        let mut key_prefixes = BTreeSet::new();
-        for id in chunk_ids.iter().filter(|id| self.memory.denied_ids.contains(&id.to_short())) {
-            if self.gate.has_row(query, (topic.0, id.to_short().0))? {
-                return Ok(true);
-            }
-            key_prefixes.insert(id.key_prefix());
-        }
-        let group = self.get_joined_group(topic)?;
-        for key_id in group.list_keys() {
-            if key_prefixes.contains(&key_id.key_prefix())
-                && let Some(epoch) = group.get_epoch(key_id)
-                && self.has_unlisted_deletions(topic, epoch)?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Counts the expired messages that the device has not obtained from any source. It omits
-    /// those under keys to which the user is not entitled.
-    pub fn count_missed_messages(&mut self, topic: Topic) -> Result<u64, Error> {
-        let query =
-            formatcp!("SELECT epoch, missed_count FROM ({MISSED_COUNTS}) WHERE missed_count > 0");
-        let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
-        let rows: Vec<(Epoch, u64)> =
-            self.gate.query_all(query, parameters, |row| row.try_into())?;
-        if rows.is_empty() {
-            return Ok(0);
-        }
-        let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
-        let mut counts = BTreeMap::from_iter(rows);
-        let mut entitlements = BTreeMap::<Epoch, BTreeMap<_, bool>>::new();
-        for key_id in group.list_keys() {
-            if let Some(epoch) = group.get_epoch(key_id).filter(|it| counts.contains_key(it))
-                && let Some(key) = group.get_key_view(key_id)
-            {
-                *entitlements.entry(epoch).or_default().entry(key_id.key_prefix()).or_default() |=
-                    group.is_entitled(user, &key);
-            }
-        }
-        for (epoch, keys) in entitlements {
-            if !keys.values().any(|&is_entitled| is_entitled) {
-                counts.remove(&epoch);
-                continue;
-            }
-            // Relays count per epoch, but a tombstone starts with the prefix of its message's key.
-            let query = formatcp!(
-                "SELECT count(*) FROM tombstones WHERE topic = ?1 AND is_chunk = 0 AND epoch = ?2
-                 AND substr(short_id, 1, length(?3)) = ?3 AND NOT {IS_OBTAINED}"
-            );
-            for (prefix, _) in keys.iter().filter(|(_, is_entitled)| !**is_entitled) {
-                let unreadable_count: Option<u64> =
-                    self.gate
-                        .query_optional(query, (topic.0, epoch, prefix.0), |row| row.get(0))?;
-                counts.entry(epoch).and_modify(|count| {
-                    *count = count.saturating_sub(unreadable_count.unwrap_or(0));
-                });
-            }
-        }
-        Ok(counts.values().sum())
     }
 
     /// Returns the highest epoch that may have such a message. Without tombstones, which earlier
@@ -170,7 +97,7 @@ impl Transaction<'_> {
         );
         let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
         let rows: Vec<(Epoch, u64, u64)> =
-            self.gate.query_all(query, parameters, |row| row.try_into())?;
+            self.tables.query_all(query, parameters, |row| row.try_into())?;
         for (epoch, missed_count, message_count) in rows {
             if missed_count > 0
                 || (message_count > 0 && self.has_unlisted_deletions(topic, epoch)?)
@@ -182,26 +109,14 @@ impl Transaction<'_> {
     }
 
     /// Returns true if `epoch` has expired, and its tombstones may not name all deleted events.
-    fn has_unlisted_deletions(&self, topic: Topic, epoch: Epoch) -> Result<bool, Error> {
+    pub fn has_unlisted_deletions(&self, topic: Topic, epoch: Epoch) -> Result<bool, Error> {
         let query = "SELECT 1 FROM expired_epochs WHERE topic = ?1 AND epoch = ?2 AND (
                          NOT EXISTS (SELECT 1 FROM listed_epochs WHERE topic = ?1 AND epoch = ?2)
                          OR EXISTS (SELECT 1 FROM tombstones WHERE topic = ?1 AND is_chunk = 1 AND short_id = ?3)
                      )";
         Ok(self
-            .gate
+            .tables
             .has_row(query, (topic.0, epoch, Tombstone::for_unlisted_events(epoch).id.0))?)
-    }
-
-    /// Records the epochs of the imported `envelopes` for [`Self::has_unexpired_import`].
-    pub fn record_imported_epochs(&self, envelopes: &[Envelope]) -> Result<(), Error> {
-        let events = envelopes.iter().filter(|event| event.header().class != Class::Control);
-        let update = "UPDATE carried_topics SET first_duplicate_epoch = ?2
-                      WHERE topic = ?1 AND ifnull(first_duplicate_epoch > ?2, 1)";
-        for (topic, epoch) in BTreeSet::from_iter(events.map(|it| (it.topic(), it.header().epoch)))
-        {
-            self.gate.execute(update, (topic.0, epoch))?;
-        }
-        Ok(())
     }
 
     /// Returns true if an import may have had an event of `epoch` that no relay has counted as expired.
@@ -228,27 +143,38 @@ impl Transaction<'_> {
             );
             (query, [Class::Urgent, Class::Message])
         };
-        Ok(self.gate.has_row(query, (topic.0, epoch, classes[0] as u8, classes[1] as u8))?)
+        Ok(self.tables.has_row(query, (topic.0, epoch, classes[0] as u8, classes[1] as u8))?)
     }
 
-    /// Returns the lowest epoch of each topic in which `envelopes` has a message or chunk that is
-    /// new, held or deleted.
-    pub fn find_first_new_epochs(
-        &mut self,
-        envelopes: &[Envelope],
-    ) -> Result<BTreeMap<Topic, Epoch>, Error> {
-        let mut first_epochs = BTreeMap::new();
-        for envelope in envelopes {
-            let (header, first_epoch) =
-                (envelope.header(), first_epochs.entry(envelope.topic()).or_insert(Epoch::MAX));
-            if header.class != Class::Control
-                && header.epoch < *first_epoch
-                && (!matches!(self.gate.get_state(envelope.id())?, Some(State::Settled(_)))
-                    || self.is_pruned(envelope.id())?)
-            {
-                *first_epoch = header.epoch;
-            }
-        }
-        Ok(first_epochs)
+    /// Returns whether relays have listed the chunk `id` as deleted.
+    pub fn has_chunk_tombstone(&self, topic: Topic, id: EventId) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM tombstones WHERE topic = ? AND is_chunk = 1 AND short_id = ?";
+        Ok(self.tables.has_row(query, (topic.0, id.to_short().0))?)
+    }
+
+    /// Lists the epochs with expired messages that the device has not obtained, with their number.
+    pub fn list_missed_counts(&self, topic: Topic) -> Result<Vec<(Epoch, u64)>, Error> {
+        let query =
+            formatcp!("SELECT epoch, missed_count FROM ({MISSED_COUNTS}) WHERE missed_count > 0");
+        let parameters = (topic.0, Class::Urgent as u8, Class::Message as u8);
+        Ok(self.tables.query_all(query, parameters, |row| row.try_into())?)
+    }
+
+    /// Counts those of `epoch` that are under the key with `prefix`. Relays count per epoch, but a
+    /// tombstone starts with the prefix of its message's key.
+    pub fn count_missed_under_key(
+        &self,
+        topic: Topic,
+        epoch: Epoch,
+        prefix: KeyPrefix,
+    ) -> Result<u64, Error> {
+        let query = formatcp!(
+            "SELECT count(*) FROM tombstones WHERE topic = ?1 AND is_chunk = 0 AND epoch = ?2
+             AND substr(short_id, 1, length(?3)) = ?3 AND NOT {IS_OBTAINED}"
+        );
+        Ok(self
+            .tables
+            .query_optional(query, (topic.0, epoch, prefix.0), |row| row.get(0))?
+            .unwrap_or(0))
     }
 }

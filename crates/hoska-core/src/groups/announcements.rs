@@ -9,7 +9,8 @@ use hoska_group::{Announcement, AnnouncementKind, Author, DeviceId, Group, UserI
 use hoska_wire::{Envelope, EventId, Topic};
 
 use super::unopened_events::BlockingEvent;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::events::ConditionKind;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 const EXCLUSION: u8 = AnnouncementKind::Exclusion as u8;
@@ -102,7 +103,7 @@ impl Transaction<'_> {
         group: &Group,
         notice_id: EventId,
     ) -> Result<Option<UserLog>, Error> {
-        let envelope = self.find_envelope(notice_id)?;
+        let envelope = self.records.find_envelope(notice_id)?;
         Ok(envelope.and_then(|it| group.open_announcement(&it)).map(|(_, body)| body.log))
     }
 

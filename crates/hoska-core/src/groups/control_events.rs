@@ -6,9 +6,11 @@ use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
 use hoska_wire::{Envelope, EventId, Topic, codec};
 
-use super::{discarded_events, unopened_events};
+use super::unopened_events;
+use crate::events::ConditionKind;
+use crate::events::discarded_events;
 use crate::events::records::Annotation;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 impl Transaction<'_> {
@@ -103,7 +105,7 @@ impl Transaction<'_> {
         self.gate.settle(ready, &codec::encode(&Annotation::Control { control_key }))?;
         let sequence = self.gate.get_counts().last_sequence;
         self.gate.execute("INSERT INTO control_events VALUES (?, ?)", (topic.0, sequence))?;
-        self.edit_bucket(envelope)?.last_sequence = sequence;
+        self.buckets.edit_bucket(envelope)?.last_sequence = sequence;
         self.delete_control_candidates(id)?;
         self.close_invitations(id)?;
         // Anyone can copy a commitment into a key that is rejected, so only an applied one counts.
@@ -144,8 +146,7 @@ impl Transaction<'_> {
             let key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
             unopened_events::record_held_events(&self.gate, &group, key_ids)?;
             if self.gate.get_counts().expired > 0 {
-                self.buckets.flush(&self.gate)?;
-                discarded_events::request_events(&mut self.gate, topic)?;
+                discarded_events::request_events(&mut self.gate, &mut self.buckets, topic)?;
             }
             self.memory.groups.put(topic, Arc::new(group));
             self.changed_groups.insert(topic);

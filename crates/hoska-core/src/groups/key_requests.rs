@@ -11,7 +11,8 @@ use hoska_group::{
 use hoska_wire::{EventId, Topic};
 
 use super::unopened_events;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::events::ConditionKind;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 /// A device with relays sends notices after this many unanswered broadcasts.
@@ -160,7 +161,7 @@ impl Transaction<'_> {
                     "DELETE FROM key_requests WHERE topic = ? AND notice = ? AND key_id = ?";
                 self.gate.execute(delete, (topic.0, notice_id.0, id.0))?;
             }
-            if let Some(envelope) = self.find_envelope(notice_id)?
+            if let Some(envelope) = self.records.find_envelope(notice_id)?
                 && let Ok(ReceivedNotice { sender, notice: Notice::KeyRequest { log, .. } }) =
                     open_notice(&envelope, &self.memory.secrets)
                 && let Some(answer) =

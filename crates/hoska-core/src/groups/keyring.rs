@@ -7,8 +7,9 @@ use hoska_gate::Condition;
 use hoska_group::{ContentKey, ControlKey, KeyView, Secret, SharedKey};
 use hoska_wire::{Envelope, Epoch, EventId, Topic};
 
+use crate::events::ConditionKind;
 use crate::events::records::Annotation;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_store::decode;
 
@@ -95,7 +96,7 @@ impl Transaction<'_> {
         if candidates.is_empty() {
             return Ok(None);
         }
-        let Some(envelope) = self.find_envelope(key_id)? else { return Ok(None) };
+        let Some(envelope) = self.records.find_envelope(key_id)? else { return Ok(None) };
         let mut secrets = candidates.into_iter().map(Secret::from_bytes);
         let secret = secrets.find(|secret| secret.matches(envelope.header()));
         self.delete_keys(key_id, CANDIDATE_SECRET)?;

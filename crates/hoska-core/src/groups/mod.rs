@@ -3,7 +3,6 @@
 pub(crate) mod announcements;
 pub(crate) mod blockers;
 pub(crate) mod control_events;
-pub(crate) mod discarded_events;
 pub(crate) mod former_groups;
 pub(crate) mod key_requests;
 pub(crate) mod keyring;

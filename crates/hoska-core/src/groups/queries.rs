@@ -146,8 +146,10 @@ impl Transaction<'_> {
             let granter = dropped.granted_by.user;
             if let Entry::Vacant(entry) = granter_names.entry(granter) {
                 // A granter is a member under its grant's key, and a creator under the first key.
-                let key_id =
-                    self.find_envelope(dropped.grant)?.and_then(|grant| grant.header().key_id());
+                let key_id = self
+                    .records
+                    .find_envelope(dropped.grant)?
+                    .and_then(|grant| grant.header().key_id());
                 let key_id = key_id.or_else(|| group.list_keys().first().copied());
                 let key = key_id.and_then(|id| group.get_key_view(id));
                 let name =
@@ -207,11 +209,13 @@ impl Transaction<'_> {
             true => report_outbox_blocker(self, topic)?,
             false => self.describe_blocker(topic)?,
         };
-        let query = "SELECT name, is_direct, sum(unread_count), max(last_sequence), read_sequence,
-                     dropped_count FROM groups JOIN buckets USING (topic) WHERE topic = ? GROUP BY topic";
+        let totals = self.buckets.sum_topic(topic)?;
+        let (unread_count, last_sequence) =
+            totals.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+        let query =
+            "SELECT name, is_direct, read_sequence, dropped_count FROM groups WHERE topic = ?";
         let summary = self.gate.query_optional(query, [topic.0], |row| {
-            let (name, direct, unread_count, last_sequence, read_sequence, dropped_count) =
-                row.try_into()?;
+            let (name, direct, read_sequence, dropped_count) = row.try_into()?;
             Ok(GroupSummary {
                 group_id: topic,
                 name,

@@ -6,9 +6,10 @@ use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
 use hoska_wire::{EventId, Topic, codec};
 
 use super::unopened_events;
-use crate::events::damage::parse_intact;
+use crate::events::ConditionKind;
+use crate::events::records::parse_intact;
 use crate::rows::query_decoded;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_store::decode;
 
@@ -104,7 +105,7 @@ impl Transaction<'_> {
     pub fn list_unsigned_keys(&mut self, group: &Group) -> Result<Vec<EventId>, Error> {
         let mut unopened = Vec::new();
         for id in self.gate.list_condition_kind_roots(group.id(), ConditionKind::CONTROL_KEY)? {
-            if self.find_envelope(id)?.is_none_or(|key| !key.header().has_proof()) {
+            if self.records.find_envelope(id)?.is_none_or(|key| !key.header().has_proof()) {
                 unopened.push((id, self.find_key_digests(id)?));
             }
         }

@@ -79,7 +79,8 @@ impl Transaction<'_> {
             // An excluded author's further messages are marked, so it cannot force rotations.
             self.update_late_marks()?;
             if self.find_verified_secret(key_id)?.is_some()
-                && self.count_messages(topic, epoch, key_id)? > self.count_late_messages(key_id)?
+                && self.buckets.count_messages(topic, epoch, key_id)?
+                    > self.count_late_messages(key_id)?
             {
                 return self.rotate_key(topic, Some(key_id));
             }
@@ -350,7 +351,8 @@ impl Transaction<'_> {
         let mut failure = None;
         let result = predicate(&group, signer.as_local(), &mut |key_id| {
             let epoch = group.get_epoch(key_id).unwrap_or(0);
-            self.count_messages(topic, epoch, key_id)
+            self.buckets
+                .count_messages(topic, epoch, key_id)
                 .map_err(|error| failure = Some(error))
                 .unwrap_or(0)
         });

@@ -8,10 +8,11 @@ use hoska_gate::Condition;
 use hoska_group::{Contact, Group, LogError, UserLog};
 use hoska_wire::{EventId, Topic};
 
+use crate::events::ConditionKind;
 use crate::groups::state::EpochRange;
 use crate::membership::gaps::record_possible_gaps;
 use crate::membership::reverted_removals::record_creator_removals;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::Membership;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hoska_group::{ControlEvent, Group};
 use hoska_wire::{Epoch, Topic};
 
-use crate::events::damage::parse_intact;
 use crate::events::records::Annotation;
+use crate::events::records::parse_intact;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::BlockerKind;

@@ -13,7 +13,7 @@ use hoska_group::{Author, DeviceId, Group, UnopenedEvent, UnopenedVerdict, UserI
 use hoska_wire::envelope::Preamble;
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
-use crate::events::damage::parse_intact;
+use crate::events::records::parse_intact;
 use crate::rows::query_decoded;
 
 /// An event or announcement that keeps this device from sealing.

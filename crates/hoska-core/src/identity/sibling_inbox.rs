@@ -204,7 +204,7 @@ impl Transaction<'_> {
     /// Returns whether `id` is a notice of a group's, the sibling or the recovery inbox that the
     /// device can open, which shows that no relay has altered it.
     pub fn is_authentic_notice(&mut self, id: EventId) -> Result<bool, Error> {
-        let Some(envelope) = self.find_envelope(id)? else { return Ok(false) };
+        let Some(envelope) = self.records.find_envelope(id)? else { return Ok(false) };
         if self.memory.is_sibling_inbox(envelope.topic()) {
             let inbox = SiblingInbox::new(&self.get_signer()?.contact.log);
             let mut secrets = self.list_sibling_secrets(-1)?.into_iter();

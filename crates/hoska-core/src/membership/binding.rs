@@ -30,7 +30,7 @@ impl BindingStore for Engine {
                 let (id, topic) = (EventId(id), Topic(topic));
                 let may_publish = !transaction.is_upload_queued(id)?
                     && !transaction.has_required_uploads(topic)?
-                    && !transaction.is_unverified_import(id)?;
+                    && !transaction.unverified_imports.is_unverified_import(id)?;
                 Ok(UnboundEvent { id, topic, epoch, may_publish })
             };
             rows.into_iter().map(to_event).collect()
@@ -87,7 +87,7 @@ impl Transaction<'_> {
         }
         for position in list_unlisted_exclusions(&self.gate)? {
             for id in self.list_new_control_uploads()? {
-                let Some(envelope) = self.find_envelope(id)? else { continue };
+                let Some(envelope) = self.records.find_envelope(id)? else { continue };
                 insert_event(&self.gate, position, id, envelope.topic(), envelope.header().epoch)?;
                 self.memory.changes.has_unbound_events = true;
             }

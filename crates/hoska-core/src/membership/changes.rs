@@ -6,10 +6,11 @@ use hoska_group::{
 
 use super::batches::ChangeKind;
 use super::queued_changes::QueuedChange;
+use crate::events::ConditionKind;
 use crate::membership::admission::Admission;
 use crate::membership::reverted_removals::list_reverted_removals;
 use crate::outbox::permit::{SealPermit, Subject, Timing, allows_queuing};
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
 use hoska_base::model::{BlockerKind, SealingBlocker};

@@ -6,8 +6,9 @@ use hoska_group::{
 };
 use hoska_wire::{Envelope, EventId, Topic};
 
+use crate::events::ConditionKind;
 use crate::events::chains::get_previous_link;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 /// A cutoff with this many entries lists no further user, because its target can add any number.
@@ -41,7 +42,7 @@ impl Transaction<'_> {
             self.start_local_review(topic)?;
         }
         // Nobody outranks the creator, so it repeats its own removal.
-        let unsaved_ids = self.list_released_ids(topic)?;
+        let unsaved_ids = self.unverified_imports.list_released_ids(topic)?;
         if self.get_joined_group(topic)?.has_evaded_removal(user, &unsaved_ids) {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.leave_unsynced(local, None, rng))?;
@@ -190,7 +191,7 @@ impl Transaction<'_> {
         let group = self.get_joined_group(topic)?;
         let mut last_seen =
             group.limit_last_seen(self.list_last_seen(topic, |author| author.user == user)?);
-        if let Some(epoch) = self.find_last_missed_epoch(topic)? {
+        if let Some(epoch) = self.retention.find_last_missed_epoch(topic)? {
             group.cover_epochs(user, epoch, &mut last_seen);
         }
         Ok(last_seen)
@@ -244,6 +245,6 @@ impl Transaction<'_> {
     }
 
     fn load_keys(&mut self, key_ids: Vec<EventId>) -> Result<Vec<Envelope>, Error> {
-        key_ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
+        key_ids.into_iter().filter_map(|id| self.records.find_envelope(id).transpose()).collect()
     }
 }

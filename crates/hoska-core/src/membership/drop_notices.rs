@@ -152,7 +152,7 @@ impl Transaction<'_> {
         cause: EventId,
     ) -> Result<(), Error> {
         let own = self.get_signer()?.as_local().to_author();
-        let grant = self.find_envelope(dropped.grant)?;
+        let grant = self.records.find_envelope(dropped.grant)?;
         let key = grant.and_then(|grant| group.get_key_view(grant.header().key_id()?));
         let Some(key) = key.filter(|key| key.view.find_index(own).is_none()) else { return Ok(()) };
         let log = group.get_user_log(dropped.granted_by.user);

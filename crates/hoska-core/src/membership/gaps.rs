@@ -94,7 +94,7 @@ fn list_missed_keys(
     let query = "SELECT 1 FROM dismissed_gaps WHERE topic = ? AND user = ? AND key_id = ?";
     let mut key_ids = Vec::new();
     for &(epoch, key_id) in &gap.keys {
-        if transaction.count_messages(topic, epoch, key_id)? > 0
+        if transaction.buckets.count_messages(topic, epoch, key_id)? > 0
             && !transaction.gate.has_row(query, (topic.0, gap.user.0, key_id.0))?
         {
             key_ids.push(key_id);

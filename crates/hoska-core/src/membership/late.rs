@@ -51,7 +51,7 @@ impl Transaction<'_> {
         message: &Message,
     ) -> Result<bool, Error> {
         let Some(previous) = get_previous_link(message) else { return Ok(false) };
-        let ends = self.edit_chain(group.id(), author)?;
+        let ends = self.chains.get_ends(group.id(), author)?;
         let is_listed = |cutoff: &Cutoff| {
             cutoff.last_seen.iter().any(|seen| seen.id == id)
                 || message.sent_at_seconds < cutoff.exempt_before_seconds
@@ -67,7 +67,7 @@ impl Transaction<'_> {
     /// Tracks every author whose marks a change of `group` can affect.
     pub(crate) fn track_late_authors(&mut self, group: &Group) -> Result<(), Error> {
         let marked = list_marked_authors(&self.gate, group.id())?;
-        for author in self.list_authors(group.id())? {
+        for author in self.chains.list_authors(group.id())? {
             if !group.is_live(author) || marked.contains(&author) {
                 self.late_authors.insert((group.id(), author));
             }
@@ -138,7 +138,7 @@ impl Transaction<'_> {
         cutoff: &Cutoff,
     ) -> Result<Vec<EventId>, Error> {
         let topic = group.id();
-        let tips = &self.edit_chain(topic, author)?.tips;
+        let tips = &self.chains.get_ends(topic, author)?.tips;
         let mut frontier: BTreeMap<Link, Reach> =
             tips.iter().map(|&tip| (tip, Reach::Uncovered)).collect();
         let listed: BTreeSet<Link> =

@@ -21,3 +21,4 @@ pub(crate) mod unchecked_grants;
 pub(crate) mod unconfirmed_grants;
 pub(crate) mod unsaved_grants;
 pub(crate) mod unsynced_leaves;
+pub(crate) mod withheld_imports;

@@ -19,7 +19,7 @@ impl Transaction<'_> {
         previous_view: &View,
     ) -> Result<(), Error> {
         for &id in ids {
-            let Some(envelope) = self.find_envelope(id)? else { continue };
+            let Some(envelope) = self.records.find_envelope(id)? else { continue };
             let key = envelope.header().key_id().and_then(|key_id| group.get_control_key(key_id));
             let event = key.and_then(|key| ControlEvent::open(&envelope, key).ok());
             for action in event.iter().flat_map(ControlEvent::list_actions) {

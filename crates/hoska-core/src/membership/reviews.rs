@@ -11,7 +11,8 @@ use rand::RngExt;
 
 use super::batches::ChangeKind;
 use super::decisions::has_pending_decision;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::events::ConditionKind;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::BlockerKind;
 
@@ -107,7 +108,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         if progress > SyncProgress::FilesOnly {
-            self.release_imports(topic)?;
+            self.unverified_imports.release_imports(topic, &mut self.memory.changes)?;
         }
         // What has dropped this device can also hide messages, which a cutoff would mark.
         if self.find_blocker(topic)? == Some(BlockerKind::Dropped) {
@@ -204,7 +205,7 @@ impl Transaction<'_> {
             let insert = "INSERT OR IGNORE INTO late_grants VALUES (?, ?)";
             self.gate.execute(insert, (topic.0, event.id().0))?;
         }
-        let is_imported = self.is_unverified_import(event.id())?;
+        let is_imported = self.unverified_imports.is_unverified_import(event.id())?;
         let other_log =
             if author.user == own.user { None } else { self.find_revoking_log(author.user)? };
         if !is_imported && other_log.as_ref().is_none_or(|log| log.is_live(author.device)) {
@@ -328,8 +329,7 @@ impl Transaction<'_> {
             ] {
                 self.gate.execute(&format!("DELETE FROM {table} WHERE topic = ?"), [topic.0])?;
             }
-            self.release_imports(topic)?;
-            self.gate.execute("DELETE FROM unverified_imports WHERE topic = ?", [topic.0])?;
+            self.unverified_imports.delete_topic(topic, &mut self.memory.changes)?;
         }
         self.memory.groups_awaiting_history.remove(&topic);
         self.memory.history_deadlines.remove(&topic);

@@ -200,7 +200,7 @@ impl Transaction<'_> {
             if let Some(log) = log.as_ref().filter(|log| log.is_live(device))
                 && !self.is_revoked(log, device)?
                 && !group.is_invited_by_key(Author { user, device })
-                && let Some(invitation) = self.find_envelope(id)?
+                && let Some(invitation) = self.records.find_envelope(id)?
             {
                 self.submit_invitation(topic, &invitation, true)?;
             } else {

@@ -49,7 +49,7 @@ impl Transaction<'_> {
     pub fn list_head_key_views(&mut self, group: &Group) -> Result<Vec<KeyView>, Error> {
         let mut key_ids = BTreeSet::new();
         for id in group.list_heads() {
-            let head = self.find_envelope(id)?;
+            let head = self.records.find_envelope(id)?;
             key_ids.insert(head.and_then(|head| head.header().key_id()).unwrap_or(id));
         }
         Ok(key_ids.into_iter().filter_map(|id| group.get_key_view(id)).collect())

@@ -87,7 +87,7 @@ impl Transaction<'_> {
         id: EventId,
         device: DeviceId,
     ) -> Result<(), Error> {
-        let key_id = self.find_envelope(id)?.and_then(|found| found.header().key_id());
+        let key_id = self.records.find_envelope(id)?.and_then(|found| found.header().key_id());
         let users = match key_id {
             Some(key_id) => self.list_device_owners(topic, key_id, device)?,
             None => Vec::new(),

@@ -112,7 +112,7 @@ impl Transaction<'_> {
 
     fn request_chunks(&mut self, topic: Topic, chunk_ids: &[EventId]) -> Result<(), Error> {
         for &chunk_id in chunk_ids {
-            if self.is_pruned(chunk_id)? {
+            if self.records.is_pruned(chunk_id)? {
                 self.gate.request_payload(chunk_id, topic)?;
             } else {
                 self.gate.request_for_caller(chunk_id, topic)?;
@@ -139,7 +139,7 @@ impl Transaction<'_> {
         let mut missing_ids = Vec::new();
         for &chunk_id in &manifest.chunks {
             match self.gate.get_state(chunk_id)? {
-                Some(State::Settled(Outcome::Applied)) if !self.is_pruned(chunk_id)? => {}
+                Some(State::Settled(Outcome::Applied)) if !self.records.is_pruned(chunk_id)? => {}
                 Some(State::Settled(Outcome::Opaque | Outcome::Rejected)) => {
                     return Err(describe_invalid_attachment(id));
                 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use hoska_group::{DeviceKeys, Notice, UserLog};
-use hoska_wire::{Class, Epoch, EventId, Topic};
+use hoska_wire::{Class, EventId};
 
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -45,14 +45,10 @@ impl Transaction<'_> {
         let mut ids =
             BTreeSet::from_iter(self.gate.query_all(query, [], |row| row.get(0).map(EventId))?);
         let own_user = self.get_user_id()?;
-        self.buckets.flush(&self.gate)?;
-        let query = "SELECT DISTINCT topic, epoch FROM buckets WHERE class = ?";
-        let epochs: Vec<(_, Epoch)> =
-            self.gate.query_all(query, [Class::Urgent as u8], |row| row.try_into())?;
-        for (topic, epoch) in epochs {
-            for id in self.list_ids(Topic(topic), Class::Urgent, epoch)? {
+        for (topic, epoch) in self.buckets.list_class_epochs(Class::Urgent)? {
+            for id in self.buckets.list_ids(topic, Class::Urgent, epoch)? {
                 if !self.gate.has_row("SELECT 1 FROM urgent_marks WHERE id = ?", [id.0])?
-                    && let Some(message) = self.find_message(Topic(topic), id)?
+                    && let Some(message) = self.find_message(topic, id)?
                     && message.author.author.user != own_user
                 {
                     ids.insert(id);

@@ -9,11 +9,12 @@
 
 use std::collections::BTreeSet;
 
-use hoska_gate::Batch;
+use hoska_gate::Tables;
 use hoska_group::{Author, OperationId};
 use hoska_wire::{EventId, Topic, codec};
 
-use crate::events::records::{StoredMessage, parse_envelope};
+use crate::events::records::parse_envelope;
+use crate::messages::stored::StoredMessage;
 use crate::outbox::draft_identity::DraftIdentity;
 use crate::row_cache::CachedRow;
 use crate::rows::query_decoded;
@@ -57,11 +58,11 @@ impl BlockKey {
 impl CachedRow for Block {
     type Key = BlockKey;
 
-    fn load(batch: &Batch<'_>, key: BlockKey) -> Result<Option<Self>, Error> {
+    fn load(batch: &Tables<'_>, key: BlockKey) -> Result<Option<Self>, Error> {
         query_decoded(batch, "SELECT copies FROM shown_drafts WHERE block = ?", [key.encode()])
     }
 
-    fn store(&self, batch: &Batch<'_>, key: BlockKey) -> Result<(), Error> {
+    fn store(&self, batch: &Tables<'_>, key: BlockKey) -> Result<(), Error> {
         batch.execute(
             "REPLACE INTO shown_drafts VALUES (?, ?)",
             (key.encode(), codec::encode(self)),

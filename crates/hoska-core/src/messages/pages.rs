@@ -12,7 +12,8 @@ use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use crate::Engine;
 use crate::events::buckets::MESSAGE_CLASSES;
-use crate::events::records::{Annotation, Position, StoredMessage};
+use crate::events::records::{Annotation, Position};
+use crate::messages::stored::StoredMessage;
 use crate::outbox::evidence::find_unsynced_mark;
 use crate::paging::check_limit;
 use crate::transaction::Transaction;
@@ -97,7 +98,9 @@ impl Transaction<'_> {
             Bound::Unbounded if is_ascending => 0,
             Bound::Unbounded => Epoch::MAX.into(),
         };
-        while let Some(epoch) = self.find_next_epoch(topic, bound, query)? {
+        while let Some(epoch) =
+            self.buckets.find_next_epoch(topic, bound, query.order, query.unread)?
+        {
             let mut positions = self.list_positions(topic, epoch)?;
             positions.retain(|position| range.contains(position));
             if !is_ascending {
@@ -147,36 +150,8 @@ impl Transaction<'_> {
         Ok(Some(Position { epoch: envelope.header().epoch, counter: body.counter, id }))
     }
 
-    /// Returns the nearest epoch, from `bound` on, that can have messages for `query`.
-    fn find_next_epoch(
-        &self,
-        topic: Topic,
-        bound: i64,
-        &MessageQuery { order, unread, .. }: &MessageQuery,
-    ) -> Result<Option<Epoch>, Error> {
-        let query = match order {
-            Order::Ascending => {
-                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch >= ?
-                 AND unread_count >= ? ORDER BY epoch"
-            }
-            Order::Descending => {
-                "SELECT epoch FROM buckets WHERE topic = ? AND class = ? AND epoch <= ?
-                 AND unread_count >= ? ORDER BY epoch DESC"
-            }
-        };
-        let mut epochs: Vec<Epoch> = Vec::new();
-        for class in MESSAGE_CLASSES {
-            epochs.extend(self.gate.query_optional(
-                query,
-                (topic.0, class as u8, bound, u8::from(unread)),
-                |row| row.get::<_, Epoch>(0),
-            )?);
-        }
-        Ok(epochs.into_iter().min_by_key(|&epoch| bound.abs_diff(epoch.into())))
-    }
-
     pub fn list_positions(&mut self, topic: Topic, epoch: Epoch) -> Result<Vec<Position>, Error> {
-        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, epoch)?;
+        let buckets = self.buckets.list_buckets(topic, &MESSAGE_CLASSES, epoch)?;
         let prefixes: BTreeSet<_> = buckets
             .iter()
             .filter(|(_, bucket)| bucket.last_sequence > 0)

@@ -7,11 +7,12 @@ use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Author, Group, Message, Rejection};
 use hoska_wire::{Class, Envelope, EventId, codec};
 
-use crate::events::damage::parse_intact;
+use crate::events::ConditionKind;
 use crate::events::records::Annotation;
-use crate::events::verifier::Unverified;
+use crate::events::records::parse_intact;
 use crate::groups::keyring::{KeyAccess, ReadKey};
-use crate::transaction::{ConditionKind, Transaction};
+use crate::messages::verifier::Unverified;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 impl Transaction<'_> {
@@ -62,11 +63,12 @@ impl Transaction<'_> {
 
     /// Requests the threads above the opaque messages that an earlier version has stored.
     pub fn request_migrated_threads(&mut self) -> Result<(), Error> {
-        let query = "SELECT DISTINCT prefix FROM groups CROSS JOIN buckets USING (topic)
-                     WHERE last_epoch IS NULL AND class IN (?, ?) AND next_counter = 0";
-        let classes = [Class::Urgent as u8, Class::Message as u8];
-        for prefix in self.gate.query_all(query, classes, |row| row.get::<_, Vec<u8>>(0))? {
-            for id in self.gate.list_opaque(&prefix)? {
+        let mut prefixes = Vec::new();
+        for topic in self.list_live_groups()? {
+            prefixes.extend(self.buckets.list_unapplied_prefixes(topic)?);
+        }
+        for prefix in prefixes {
+            for id in self.gate.list_opaque(&prefix.0)? {
                 // A damaged event must not keep the store from opening.
                 if let Some(payload) = self.gate.find_payload(id)?
                     && let Some(envelope) = parse_intact(id, payload)
@@ -121,7 +123,8 @@ impl Transaction<'_> {
             return Ok(self.gate.reject(ready, &Rejection::NotLive.to_string())?);
         };
         for &parent_id in &envelope.header().dependencies {
-            let parent = self.find_envelope(parent_id)?.ok_or(Rejection::InvalidParent(parent_id));
+            let parent =
+                self.records.find_envelope(parent_id)?.ok_or(Rejection::InvalidParent(parent_id));
             if let Err(rejection) =
                 parent.and_then(|parent| group.check_parent(key.view.id, &parent))
             {
@@ -165,7 +168,7 @@ impl Transaction<'_> {
         self.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
         self.extend_chain(group.id(), author, envelope.id(), message)?;
         let sequence = self.gate.get_counts().last_sequence;
-        let bucket = self.edit_bucket(envelope)?;
+        let bucket = self.buckets.edit_bucket(envelope)?;
         bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
         bucket.last_sequence = sequence;
         if is_incoming {

@@ -8,7 +8,7 @@
 use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use crate::events::buckets::MESSAGE_CLASSES;
-use crate::events::records::StoredMessage;
+use crate::messages::stored::StoredMessage;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::Sequence;
@@ -38,7 +38,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         if self.is_unread(message)? {
-            let bucket = self.edit_bucket(&message.envelope)?;
+            let bucket = self.buckets.edit_bucket(&message.envelope)?;
             bucket.unread_count = bucket.unread_count.saturating_sub(1);
         }
         self.gate.execute(
@@ -50,7 +50,7 @@ impl Transaction<'_> {
 
     /// Replaces the read ranges of an epoch with one that covers all its messages.
     pub fn mark_epoch_read(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
-        self.reset_unread_counts(topic, epoch)?;
+        self.buckets.clear_epoch_unread_counts(topic, epoch)?;
         let last_sequence = self.gate.get_counts().last_sequence;
         self.gate
             .execute("DELETE FROM read_ranges WHERE topic = ? AND epoch = ?", (topic.0, epoch))?;
@@ -63,15 +63,11 @@ impl Transaction<'_> {
 
     /// Marks all messages as read. `last_sequence` is that of the group's latest event.
     pub fn mark_group_read(&mut self, topic: Topic, last_sequence: Sequence) -> Result<(), Error> {
-        self.buckets.flush(&self.gate)?;
         self.gate.execute(
             "UPDATE groups SET read_sequence = ?2 WHERE topic = ?1 AND read_sequence < ?2",
             (topic.0, last_sequence),
         )?;
-        self.gate.execute(
-            "UPDATE buckets SET unread_count = 0 WHERE topic = ? AND unread_count > 0",
-            [topic.0],
-        )?;
+        self.buckets.clear_unread_counts(topic)?;
         self.gate.execute("DELETE FROM read_ranges WHERE topic = ?", [topic.0])?;
         Ok(())
     }
@@ -89,7 +85,7 @@ impl Transaction<'_> {
                 self.mark_epoch_read(topic, epoch)?;
             }
         }
-        self.buckets.flush(&self.gate)?;
+        self.buckets.flush()?;
         let summary = self.get_summary(topic)?;
         let query = "SELECT 1 FROM late_messages WHERE topic = ?";
         if summary.unread_count == 0 && !self.gate.has_row(query, [topic.0])? {
@@ -101,10 +97,15 @@ impl Transaction<'_> {
     /// Counts the unread messages again. An upgrade changes which content types are known, and a
     /// version 1 store has counted unknown types and, in some epochs, read messages.
     pub fn recount_unread_messages(&mut self) -> Result<(), Error> {
-        let query = "SELECT DISTINCT topic, epoch FROM buckets JOIN groups USING (topic)
-                     WHERE last_sequence > read_sequence";
-        let epochs: Vec<(_, _)> = self.gate.query_all(query, [], |row| row.try_into())?;
-        epochs.into_iter().try_for_each(|(topic, epoch)| self.recount_epoch(Topic(topic), epoch))
+        let query = "SELECT topic, read_sequence FROM groups";
+        for (topic, read_sequence) in
+            self.gate.query_all(query, [], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
+        {
+            for epoch in self.buckets.list_epochs_after(topic, read_sequence)? {
+                self.recount_epoch(topic, epoch)?;
+            }
+        }
+        Ok(())
     }
 
     /// Completes the migration of a version 1 store: its unread urgent messages get a mark.
@@ -113,7 +114,7 @@ impl Transaction<'_> {
         let epochs: Vec<(_, _)> = self.gate.query_all(query, [], |row| row.try_into())?;
         for (topic, epoch) in epochs {
             let topic = Topic(topic);
-            for id in self.list_ids(topic, Class::Urgent, epoch)? {
+            for id in self.buckets.list_ids(topic, Class::Urgent, epoch)? {
                 if let Some(message) = self.find_message(topic, id)?
                     && self.is_incoming_and_unmarked(&message)?
                 {
@@ -125,19 +126,19 @@ impl Transaction<'_> {
     }
 
     fn recount_epoch(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
-        self.reset_unread_counts(topic, epoch)?;
+        self.buckets.clear_epoch_unread_counts(topic, epoch)?;
         for position in self.list_positions(topic, epoch)? {
             if let Some(message) = self.find_shown_message(topic, position)?
                 && self.is_unread(&message)?
             {
-                self.edit_bucket(&message.envelope)?.unread_count += 1;
+                self.buckets.edit_bucket(&message.envelope)?.unread_count += 1;
             }
         }
         Ok(())
     }
 
     fn can_merge_epoch(&mut self, topic: Topic, epoch: Epoch) -> Result<bool, Error> {
-        for (prefix, bucket) in self.list_buckets(topic, &MESSAGE_CLASSES, epoch)? {
+        for (prefix, bucket) in self.buckets.list_buckets(topic, &MESSAGE_CLASSES, epoch)? {
             let (first, last) = EventId::bound_prefix(&prefix.0);
             let query = "SELECT 1 FROM late_messages WHERE id BETWEEN ? AND ?";
             if bucket.unread_count > 0 || self.gate.has_row(query, [first.0, last.0])? {
@@ -145,16 +146,5 @@ impl Transaction<'_> {
             }
         }
         Ok(true)
-    }
-
-    fn reset_unread_counts(&mut self, topic: Topic, epoch: Epoch) -> Result<(), Error> {
-        self.buckets.flush(&self.gate)?;
-        for class in MESSAGE_CLASSES {
-            self.gate.execute(
-                "UPDATE buckets SET unread_count = 0 WHERE topic = ? AND class = ? AND epoch = ?",
-                (topic.0, class as u8, epoch),
-            )?;
-        }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use hoska_wire::{Class, EventId};
 
 use crate::Engine;
-use crate::events::records::StoredMessage;
+use crate::messages::stored::StoredMessage;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{GroupId, OperationId, Recipient, UserId};

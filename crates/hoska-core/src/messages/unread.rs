@@ -4,18 +4,13 @@ use std::collections::BTreeSet;
 
 use hoska_wire::{Epoch, EventId, Topic};
 
-use crate::events::records::{Position, StoredMessage};
+use crate::events::buckets::UnreadEpoch;
+use crate::events::records::Position;
+use crate::messages::stored::StoredMessage;
 use crate::transaction::Transaction;
 use crate::{Engine, check_length};
 use hoska_base::Error;
 use hoska_base::model::{GroupId, MAX_PAGE_LENGTH, Sequence, UnreadMessages};
-
-/// The totals of an epoch that has unread messages.
-struct UnreadEpoch {
-    epoch: Epoch,
-    unread_count: u64,
-    last_sequence: Sequence,
-}
 
 impl Engine {
     /// Counts the unread messages that precede the message `before` in display order, or all.
@@ -27,7 +22,10 @@ impl Engine {
         self.transact(|transaction| {
             let end = transaction.find_position(group_id, before)?;
             let mut unread = UnreadMessages { count: 0, first_event_id: None };
-            for totals in transaction.list_unread_epochs(group_id, end)? {
+            for totals in transaction
+                .buckets
+                .list_unread_epochs(group_id, end.map_or(Epoch::MAX, |end| end.epoch))?
+            {
                 if unread.first_event_id.is_some() && totals.precedes(end) {
                     unread.count += totals.unread_count;
                     continue;
@@ -64,7 +62,10 @@ impl Engine {
             }
             let end = transaction.find_position(group_id, before)?;
             let mut partial_epochs = Vec::new();
-            for totals in transaction.list_unread_epochs(group_id, end)? {
+            for totals in transaction
+                .buckets
+                .list_unread_epochs(group_id, end.map_or(Epoch::MAX, |end| end.epoch))?
+            {
                 if totals.precedes(end) && totals.last_sequence <= max_sequence {
                     transaction.mark_epoch_read(group_id, totals.epoch)?;
                     continue;
@@ -109,23 +110,6 @@ impl UnreadEpoch {
 }
 
 impl Transaction<'_> {
-    /// Lists the epochs with unread messages, up to and including that of `end`, ascending.
-    fn list_unread_epochs(
-        &self,
-        topic: Topic,
-        end: Option<Position>,
-    ) -> Result<Vec<UnreadEpoch>, Error> {
-        Ok(self.gate.query_all(
-            "SELECT epoch, sum(unread_count), max(last_sequence) FROM buckets
-             WHERE topic = ? AND epoch <= ? AND unread_count > 0 GROUP BY epoch ORDER BY epoch",
-            (topic.0, end.map_or(Epoch::MAX, |end| end.epoch)),
-            |row| {
-                let (epoch, unread_count, last_sequence) = row.try_into()?;
-                Ok(UnreadEpoch { epoch, unread_count, last_sequence })
-            },
-        )?)
-    }
-
     /// Calls `visit` with the unread messages of `epoch` that precede `end`, in display order.
     fn visit_unread(
         &mut self,

@@ -19,7 +19,7 @@ impl Transaction<'_> {
         content: &Content,
         sequence: Sequence,
     ) -> Result<(), Error> {
-        self.edit_bucket(envelope)?.unread_count += u64::from(content.is_known());
+        self.buckets.edit_bucket(envelope)?.unread_count += u64::from(content.is_known());
         if envelope.header().class == Class::Urgent {
             self.add_urgent_mark(envelope, sequence)?;
         }
@@ -35,7 +35,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let Some(message) = self.find_message(topic, id)? else { return Ok(()) };
         if message.body.content.is_known() && self.is_incoming_and_unmarked(&message)? {
-            let bucket = self.edit_bucket(&message.envelope)?;
+            let bucket = self.buckets.edit_bucket(&message.envelope)?;
             bucket.unread_count = bucket.unread_count.saturating_add_signed(delta);
         }
         Ok(())

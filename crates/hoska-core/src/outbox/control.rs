@@ -10,7 +10,7 @@ use hoska_wire::{Envelope, EventId, Topic, codec};
 use rand::rngs::StdRng;
 
 use super::permit::{SealPermit, Subject, Timing};
-use crate::events::ingest::Source;
+use crate::events::admission::{Source, offer_event};
 use crate::events::records::Annotation;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -193,7 +193,8 @@ impl Transaction<'_> {
     }
 
     pub fn store_own_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        if let Some(candidate) = self.offer(envelope, Source::Local)?
+        if let Some(candidate) =
+            offer_event(&mut self.gate, &mut self.buckets, envelope, Source::Local)?
             && let Some(ready) = self.gate.check(candidate, [])?
         {
             self.gate.settle(ready, &codec::encode(&Annotation::Notice))?;

@@ -3,7 +3,7 @@
 use hoska_group::{Attachment, Author, Content, OperationId};
 use hoska_wire::{Class, EventId, Topic, codec};
 
-use crate::events::records::StoredMessage;
+use crate::messages::stored::StoredMessage;
 
 /// What the copies of one draft have in common.
 pub struct DraftIdentity<'a> {

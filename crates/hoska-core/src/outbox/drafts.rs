@@ -270,7 +270,8 @@ impl Transaction<'_> {
             self.gate.get_state(id)?,
             Some(State::Settled(Outcome::Applied | Outcome::Opaque))
         );
-        self.find_envelope(id)?
+        self.records
+            .find_envelope(id)?
             .filter(|parent| {
                 is_applied
                     && parent.topic() == topic

@@ -144,7 +144,7 @@ impl Transaction<'_> {
         self.release_admissions(topic)?;
         let delete = "DELETE FROM queued_invitations WHERE topic = ? RETURNING id";
         for id in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(EventId))? {
-            if let Some(invitation) = self.find_envelope(id)? {
+            if let Some(invitation) = self.records.find_envelope(id)? {
                 self.upload_invitation_if_ready(topic, &invitation)?;
             }
         }
@@ -157,18 +157,25 @@ impl Transaction<'_> {
 
     /// Lists the admissions and invitation notices that wait for a sync of the group.
     fn list_queued_events(&self, topic: Topic) -> Result<Vec<Envelope>, Error> {
+        let ids = self.list_queued_ids(topic)?;
+        ids.into_iter().filter_map(|id| self.records.find_envelope(id).transpose()).collect()
+    }
+
+    fn list_queued_ids(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM queued_invitations WHERE topic = ?";
-        let ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?;
-        ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
+        Ok(self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?)
     }
 
     /// Returns true if a queued key waits for a sync with relays, for which no LAN peer stands in.
     fn has_withheld_key(&self, topic: Topic) -> Result<bool, Error> {
-        let query =
-            "SELECT 1 FROM unverified_imports CROSS JOIN queued_invitations USING (id, topic)
-                     WHERE topic = ? AND is_withheld";
-        Ok(self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
-            && self.gate.has_row(query, [topic.0])?)
+        if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
+            for id in self.list_queued_ids(topic)? {
+                if self.unverified_imports.is_withheld(topic, id)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn upload_invitation_if_ready(

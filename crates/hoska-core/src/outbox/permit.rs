@@ -8,7 +8,7 @@ use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_group::{Group, SyncProgress, UserId};
 use hoska_wire::Topic;
 
-use crate::groups::discarded_events;
+use crate::events::discarded_events;
 use crate::membership::admission::Admission;
 use crate::membership::lookup_states::LookupState;
 use crate::membership::reverted_removals::list_reverted_removals;

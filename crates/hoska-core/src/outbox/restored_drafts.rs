@@ -14,7 +14,7 @@ use const_format::formatcp;
 use hoska_group::{Content, Message, NoticeItem, seal_notice};
 use hoska_wire::{Envelope, Topic, codec};
 
-use crate::events::records::StoredMessage;
+use crate::messages::stored::StoredMessage;
 use crate::outbox::draft_identity::DraftIdentity;
 use crate::outbox::drafts::Draft;
 use crate::outbox::operation_states::{
@@ -261,7 +261,7 @@ impl Transaction<'_> {
                 Some(true) => {
                     self.record_sealed_operation(position, envelope.id())?;
                     for &chunk_id in &manifest.chunks {
-                        let chunk = self.find_envelope(chunk_id)?;
+                        let chunk = self.records.find_envelope(chunk_id)?;
                         let chunk = chunk.ok_or(Error::DamagedEvent(chunk_id))?;
                         self.queue_own_upload(&chunk, Some(position))?;
                     }

@@ -12,9 +12,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::drafts::Draft;
 use super::permit::SealPermit;
+use crate::events::admission::{Source, offer_event};
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::chains::Link;
-use crate::events::ingest::Source;
 use crate::groups::keyring::{KeyAccess, ReadKey};
 use crate::outbox::operation_states::SEALED;
 use crate::transaction::Transaction;
@@ -63,7 +63,7 @@ impl Transaction<'_> {
             self.submit_message(&current.key, position, chunk)?;
         }
         let author = self.get_signer()?.as_local().to_author();
-        let previous = self.edit_chain(topic, author)?.tips.last().copied();
+        let previous = self.chains.get_ends(topic, author)?.tips.last().copied();
         let link = self.select_previous_link(topic, &current.key, previous)?;
         let message = MessageDraft {
             class,
@@ -144,9 +144,9 @@ impl Transaction<'_> {
                 "no key satisfies the send rule after a rotation".into(),
             ));
         };
-        let buckets = self.list_buckets(topic, &MESSAGE_CLASSES, key.view.epoch)?;
+        let buckets = self.buckets.list_buckets(topic, &MESSAGE_CLASSES, key.view.epoch)?;
         Ok(CurrentKey {
-            message_count: self.count_messages(topic, key.view.epoch, key.view.id)?,
+            message_count: self.buckets.count_messages(topic, key.view.epoch, key.view.id)?,
             next_counter: buckets.iter().map(|(_, bucket)| bucket.next_counter).max().unwrap_or(0),
             key,
         })
@@ -183,7 +183,7 @@ impl Transaction<'_> {
         };
         Ok(Some(KeyUsage {
             secret,
-            message_count: self.count_messages(group.id(), epoch, key_id)?,
+            message_count: self.buckets.count_messages(group.id(), epoch, key_id)?,
         }))
     }
 
@@ -227,7 +227,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let message = open_message(envelope, &key.content_key).map_err(Error::from_corruption)?;
         self.queue_own_upload(envelope, Some(position))?;
-        match self.offer(envelope, Source::Local)? {
+        match offer_event(&mut self.gate, &mut self.buckets, envelope, Source::Local)? {
             Some(candidate) => self.apply_message(candidate, envelope, key, &message),
             None => self.restore_chunk(envelope),
         }

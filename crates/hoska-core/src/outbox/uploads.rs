@@ -7,7 +7,8 @@ use hoska_wire::frame::Refusal;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{Class, Envelope, EventId, Seal, Topic, codec};
 
-use crate::events::damage::parse_intact;
+use crate::events::damage::request_damaged;
+use crate::events::records::parse_intact;
 use crate::outbox::saving::Signers;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -256,7 +257,7 @@ impl Transaction<'_> {
         let update = "UPDATE operations SET error = ?1 WHERE error IS NOT ?1
                       AND position = (SELECT operation FROM uploads WHERE position = ?2)";
         self.gate.execute(update, (DAMAGED_UPLOAD, position))?;
-        self.request_damaged(id)
+        request_damaged(&mut self.gate, &mut self.buckets, id)
     }
 
     /// Returns the refusal that pauses the class of an upload of `operation_id`. The publisher retries

@@ -139,7 +139,7 @@ impl Engine {
             for id in envelopes.iter().map(Envelope::id).filter(|id| !essential.contains(id)) {
                 match transaction.gate.get_state(id)? {
                     Some(State::Held) => {}
-                    Some(State::Settled(_)) if !transaction.is_pruned(id)? => {}
+                    Some(State::Settled(_)) if !transaction.records.is_pruned(id)? => {}
                     _ => return Ok((essential, false)),
                 }
             }

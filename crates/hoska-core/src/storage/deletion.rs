@@ -99,21 +99,14 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns whether the content of the settled event `id` is deleted, without loading a chunk.
-    pub fn is_pruned(&self, id: EventId) -> Result<bool, Error> {
-        const MAX_HEADER_LENGTH: usize = 256;
-        Ok(self.gate.find_payload_length(id)?.is_some_and(|length| length <= MAX_HEADER_LENGTH)
-            && self.find_envelope(id)?.is_some_and(|envelope| envelope.is_pruned()))
-    }
-
     /// Stores the content of a duplicate if it is a chunk of a deleted file.
     pub fn restore_chunk(&mut self, envelope: &Envelope) -> Result<(), Error> {
         if envelope.header().class == Class::Bulk
-            && self.is_pruned(envelope.id())?
+            && self.records.is_pruned(envelope.id())?
             && !self.is_deleted_group(envelope.topic())?
         {
             self.gate.restore_payload(envelope.id(), envelope.bytes())?;
-            self.record_completion(envelope.id())?;
+            self.records.record_completion(&self.gate, envelope.id())?;
         }
         Ok(())
     }
@@ -134,7 +127,8 @@ impl Transaction<'_> {
             }
             Deletion::Carried => self.list_forwarded_counts()?.into_keys().collect(),
         };
-        let counts = topics.into_iter().map(|topic| self.count_unsaved_imports(Some(topic)));
+        let counts =
+            topics.into_iter().map(|topic| self.imports.count_unsaved_imports(Some(topic)));
         match counts.sum::<Result<u64, _>>()? {
             count @ 1.. if !is_forced => Err(Error::UnsavedImports(count)),
             _ => Ok(()),
@@ -176,7 +170,7 @@ impl Transaction<'_> {
             }
         }
         self.gate.shrink_entries(&entries)?;
-        self.discount_imports(topic, entries.len())?;
+        self.imports.discount_imports(topic, entries.len())?;
         Ok(!entries.is_empty())
     }
 
@@ -198,7 +192,7 @@ impl Transaction<'_> {
             entries.retain(|entry| !unsaved_ids.contains(&entry.id));
         }
         self.gate.shrink_entries(&entries)?;
-        self.discount_imports(topic, entries.len())?;
+        self.imports.discount_imports(topic, entries.len())?;
         Ok(Some(cursor))
     }
 
@@ -219,7 +213,7 @@ impl Transaction<'_> {
             // Messages may have arrived since the first step.
             self.clear_local_state(topic)?;
             self.gate.execute("INSERT INTO deleted_groups VALUES (?)", [topic.0])?;
-            self.forget_imports(topic)?;
+            self.imports.forget_imports(topic, &mut self.memory.changes)?;
         }
         Ok(next)
     }
@@ -252,7 +246,7 @@ impl Transaction<'_> {
         let forwarded_counts = self.list_forwarded_counts()?;
         for topic in topics.into_iter().filter(|topic| !forwarded_counts.contains_key(topic)) {
             self.gate.abandon_roots(topic)?;
-            self.forget_imports(topic)?;
+            self.imports.forget_imports(topic, &mut self.memory.changes)?;
         }
         Ok(waiters.last().map(|&(id, _)| DeletionCursor { last_held_id: Some(id), ..cursor }))
     }

@@ -8,11 +8,13 @@ use hoska_group::{
     Author, FIRST_UNRANKED_ATTEMPT, MAX_REQUESTED_IDS, Notice, RequestKind, UserId, UserLog,
 };
 use hoska_wire::envelope::{Preamble, SealKind};
-use hoska_wire::{Class, Epoch, EventId, Topic};
+use hoska_wire::{Epoch, EventId, Topic};
 
-use crate::groups::discarded_events;
+use crate::events::ConditionKind;
+use crate::events::discarded_events;
+use crate::events::discarded_events::find_control_epoch;
 use crate::groups::key_requests::BROADCAST_ATTEMPT_COUNT;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_sync::store::Request;
 
@@ -151,16 +153,11 @@ impl Transaction<'_> {
         topic: Topic,
         epoch: Epoch,
     ) -> Result<Vec<EventId>, Error> {
-        self.buckets.flush(&self.gate)?;
-        let prefixes: Vec<Vec<u8>> = self.gate.query_all(
-            "SELECT prefix FROM buckets WHERE topic = ?1 AND class = ?2
-             AND epoch BETWEEN ?3 - ?4 AND ?3 + ?4 ORDER BY abs(epoch - ?3) LIMIT ?4",
-            (topic.0, Class::Control as u8, epoch, MAX_PREFETCHED_COUNT),
-            |row| row.get(0),
-        )?;
+        let prefixes =
+            self.buckets.list_nearest_control_prefixes(topic, epoch, MAX_PREFETCHED_COUNT)?;
         let (mut entries, mut row_budget) = (Vec::new(), MAX_SCANNED_COUNT);
         for prefix in prefixes {
-            let events = self.gate.list_expired(&prefix, row_budget)?;
+            let events = self.gate.list_expired(&prefix.0, row_budget)?;
             row_budget -= events.len();
             let to_entry = |(id, head): (_, Vec<u8>)| {
                 let is_under_key = Preamble::parse(id, &head).ok()?.seal_kind == SealKind::Member;
@@ -214,14 +211,14 @@ impl Transaction<'_> {
                 RequestKind::Keys => {}
                 RequestKind::LostEvents => {
                     let Some(envelope) =
-                        self.find_envelope(id)?.filter(|found| found.topic() == topic)
+                        self.records.find_envelope(id)?.filter(|found| found.topic() == topic)
                     else {
                         continue;
                     };
                     // One upload serves every requester.
                     if group.contains(envelope.header().key_id().unwrap_or(id))
                         && !self.is_upload_queued(id)?
-                        && !self.is_unverified_import(id)?
+                        && !self.unverified_imports.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
                         && self.complete_key(envelope.clone())?.is_complete()
                     {
@@ -357,10 +354,4 @@ impl Transaction<'_> {
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
         Ok(self.is_live_in(topic)? || self.is_pending_in(topic)? || self.has_invitation(topic)?)
     }
-}
-
-/// Returns the epoch of an event that starts with `head`, if it is a control event of `topic`.
-pub(crate) fn find_control_epoch(topic: Topic, id: EventId, head: &[u8]) -> Option<Epoch> {
-    let preamble = Preamble::parse(id, head).ok()?;
-    ((preamble.topic, preamble.class) == (topic, Class::Control)).then_some(preamble.epoch)
 }

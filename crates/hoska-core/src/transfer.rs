@@ -6,7 +6,8 @@ use hoska_gate::Change;
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::Engine;
-use crate::events::ingest::Source;
+use crate::events::admission::Source;
+use crate::events::imports::find_first_new_epochs;
 use crate::events::records::parse_envelope;
 use crate::outbox::permit::Timing;
 use crate::transaction::Transaction;
@@ -128,10 +129,17 @@ impl Engine {
             while page.is_empty()
                 && let Some(last_id) = next.completed
             {
-                let ids = transaction.list_completed_events(next.after, last_id)?;
+                let ids = transaction.records.list_completed_events(
+                    &transaction.gate,
+                    next.after,
+                    last_id,
+                    MAX_HELD_PAGE_COUNT,
+                )?;
                 next.completed = ids.last().map(|&id| Some(id));
                 for id in ids {
-                    page.extend(transaction.find_envelope(id)?.filter(|event| !event.is_pruned()));
+                    page.extend(
+                        transaction.records.find_envelope(id)?.filter(|event| !event.is_pruned()),
+                    );
                 }
             }
             while page.is_empty() && next.after < next.last_sequence {
@@ -178,11 +186,13 @@ impl Engine {
         priority: Priority,
     ) -> Result<ImportCounts, Error> {
         self.tune_store(envelopes.len())?;
-        let (total_count, has_retention) = (envelopes.len() as u64, self.has_retention());
+        let (total_count, has_retention) = (envelopes.len() as u64, self.network.has_retention());
         self.transact(|transaction| {
             transaction.priority = priority;
-            let first_epochs =
-                transaction.find_first_new_epochs(if has_retention { &envelopes } else { &[] })?;
+            let first_epochs = find_first_new_epochs(
+                &transaction.gate,
+                if has_retention { &envelopes } else { &[] },
+            )?;
             transaction.cut_off_before_import()?;
             transaction.withhold_imports(&envelopes)?;
             let mut counts = transaction.admit_all(envelopes.clone(), Source::Local)?;
@@ -194,9 +204,21 @@ impl Engine {
             for (topic, event_count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
                 let event_count = if foreign_topics.contains(&topic) { 0 } else { event_count };
-                transaction.record_import(topic, first_epoch, event_count)?;
+                let (buckets, changes) =
+                    (&mut transaction.buckets, &mut transaction.memory.changes);
+                transaction.imports.record_import(
+                    topic,
+                    first_epoch,
+                    event_count,
+                    buckets,
+                    changes,
+                )?;
             }
-            transaction.record_imported_epochs(if has_retention { &envelopes } else { &[] })?;
+            transaction.imports.record_imported_epochs(if has_retention {
+                &envelopes
+            } else {
+                &[]
+            })?;
             Ok(ImportCounts { accepted, duplicate: total_count - accepted, invalid: 0 })
         })
     }
@@ -219,26 +241,6 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Records that the stored event `id` has content which earlier exports may have lacked.
-    pub fn record_completion(&mut self, id: EventId) -> Result<(), Error> {
-        let row = (id.0, self.gate.get_counts().last_sequence);
-        Ok(self.gate.execute("REPLACE INTO completed_events VALUES (?, ?)", row).map(drop)?)
-    }
-
-    /// Lists a page of the events up to `sequence` that have been completed since, by ascending ID.
-    fn list_completed_events(
-        &self,
-        sequence: Sequence,
-        after: Option<EventId>,
-    ) -> Result<Vec<EventId>, Error> {
-        let query = "SELECT id FROM completed_events WHERE id > ifnull(?2, x'') AND sequence >= ?1
-                     AND (SELECT sequence FROM gate_log WHERE id = completed_events.id AND change < 3) <= ?1
-                     ORDER BY id LIMIT ?3";
-        let sequence = sequence.min(self.gate.get_counts().last_sequence);
-        let parameters = (sequence, after.map(|id| id.0), MAX_HELD_PAGE_COUNT);
-        Ok(self.gate.query_all(query, parameters, |row| row.get(0).map(EventId))?)
-    }
-
     /// Keeps the duplicates among the admitted `envelopes`, and adds them to the accepted `counts`.
     /// A file can go only when two relays have all its events, and the device's copy of one shows
     /// nothing about that. A LAN peer keeps its events.
@@ -252,7 +254,7 @@ impl Transaction<'_> {
             counts.clear();
         }
         for envelope in envelopes {
-            let is_kept = self.keep_duplicate(envelope)?;
+            let is_kept = self.imports.keep_duplicate(&mut self.gate, envelope)?;
             *counts.entry(envelope.topic()).or_default() += u64::from(is_file || is_kept);
         }
         Ok(())

@@ -4,8 +4,9 @@ use hoska_gate::{Candidate, Change, Condition, Entry};
 use hoska_group::{EXTENSION_LEVEL, Group, Rejection};
 use hoska_wire::{Class, EventId, Topic};
 
+use crate::events::ConditionKind;
 use crate::events::records::parse_envelope;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 impl Transaction<'_> {

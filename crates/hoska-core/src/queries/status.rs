@@ -5,9 +5,9 @@ use hoska_gate::{Condition, Outcome, State};
 use hoska_wire::{EventId, Topic};
 
 use crate::Engine;
+use crate::events::ConditionKind;
 use crate::outbox::operation_states::{IS_UNSAVED, QUEUED};
 use crate::paging::check_limit;
-use crate::transaction::ConditionKind;
 use hoska_base::Error;
 use hoska_base::model::{EventState, Missing, MissingReason, Status};
 
@@ -38,8 +38,8 @@ impl Engine {
         let (forwarded_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
             Ok((
                 transaction.list_forwarded_counts()?,
-                transaction.count_unsaved_imports(None)?,
-                transaction.count_saved_imports()?,
+                transaction.imports.count_unsaved_imports(None)?,
+                transaction.imports.count_saved_imports()?,
             ))
         })?;
         let counts = self.gate.get_counts();

@@ -1,28 +1,26 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
+mod notices;
+mod reevaluation;
+pub(crate) mod repair;
+mod topics;
+
 use std::collections::BTreeMap;
 
 use hoska_gate::{Candidate, Event};
 use hoska_group::unwrap_secret;
 use hoska_wire::{Class, Envelope, Seal, Topic};
 
-use crate::events::damage::parse_intact;
-use crate::groups::discarded_events;
+use crate::events::admission::{Source, offer_event};
+use crate::events::damage::repair_duplicate;
+use crate::events::discarded_events;
+use crate::events::records::parse_intact;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
 /// The released events of one transaction: enough to amortize its fsync and to keep the
 /// verification threads busy, and few enough that a live event waits only tens of milliseconds.
 const MAX_RELEASED_BYTES: usize = 4 << 20;
-
-/// Where an envelope comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
-    /// A relay, which can supply it again.
-    Relay,
-    /// This device, a file or another device. It may be the only copy, so it never expires.
-    Local,
-}
 
 impl Transaction<'_> {
     /// Passes envelopes through the gate and starts the cascade. Returns how many of each topic
@@ -50,9 +48,9 @@ impl Transaction<'_> {
 
     /// Returns false for a duplicate. A message remains unresolved until [`Self::run_cascade`].
     pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
-        let candidate = self.offer(&envelope, source)?;
-        if candidate.is_none() {
-            self.repair_duplicate(&envelope)?;
+        let candidate = offer_event(&mut self.gate, &mut self.buckets, &envelope, source)?;
+        if candidate.is_none() && repair_duplicate(&mut self.gate, &self.records, &envelope)? {
+            self.resume_uploads(envelope.id())?;
         }
         if envelope.key_seal().is_some() {
             self.process_wraps(&envelope, candidate.is_none())?;
@@ -67,24 +65,6 @@ impl Transaction<'_> {
             }
             None => self.restore_chunk(&envelope).map(|()| false),
         }
-    }
-
-    /// Returns the gate's candidate for `envelope`, or `None` if it is a duplicate.
-    pub fn offer(
-        &mut self,
-        envelope: &Envelope,
-        source: Source,
-    ) -> Result<Option<Candidate>, Error> {
-        let candidate = self.gate.offer(Event {
-            id: envelope.id(),
-            topic: envelope.topic(),
-            payload: envelope.bytes().clone(),
-            is_pinned: source == Source::Local,
-        })?;
-        if candidate.as_ref().is_some_and(Candidate::is_new) {
-            self.edit_bucket(envelope)?.digest += envelope.id();
-        }
-        Ok(candidate)
     }
 
     /// Resolves the messages that await verification, and a bounded number of released events.
@@ -133,11 +113,11 @@ impl Transaction<'_> {
             self.add_verified_secret(id, &secret)?;
         }
         if is_duplicate
-            && let Some(stored) = self.find_envelope(id)?
+            && let Some(stored) = self.records.find_envelope(id)?
             && let Some(merged) = stored.merge_trailer(envelope)
         {
             self.gate.replace_payload(id, merged.bytes())?;
-            self.record_completion(id)?;
+            self.records.record_completion(&self.gate, id)?;
         }
         Ok(())
     }

@@ -4,19 +4,17 @@
 
 use hoska_base::Error;
 use hoska_gate::Batch;
-use hoska_wire::{Class, EventId, Topic};
+use hoska_wire::envelope::Preamble;
+use hoska_wire::{Class, Epoch, EventId, Topic};
 
-use crate::events::repair::find_control_epoch;
+use super::buckets::Buckets;
 
 /// Requests the expired control events of `topic`, whose create event has just been applied. Later
 /// events are judged on arrival, so a flood cannot extend this set.
-pub fn request_events(gate: &mut Batch, topic: Topic) -> Result<(), Error> {
-    let query = "SELECT prefix FROM buckets WHERE topic = ? AND class = ?";
-    let prefixes: Vec<Vec<u8>> =
-        gate.query_all(query, (topic.0, Class::Control as u8), |row| row.get(0))?;
+pub fn request_events(gate: &mut Batch, buckets: &mut Buckets, topic: Topic) -> Result<(), Error> {
     let deadline_ms = gate.compute_orphan_deadline_ms();
-    for prefix in prefixes {
-        for (id, head) in gate.list_expired(&prefix, i64::MAX as usize)? {
+    for prefix in buckets.list_control_prefixes(topic)? {
+        for (id, head) in gate.list_expired(&prefix.0, i64::MAX as usize)? {
             if find_control_epoch(topic, id, &head).is_some() {
                 let insert = "INSERT OR IGNORE INTO discarded_events VALUES (?, ?, ?)";
                 gate.execute(insert, (topic.0, id.0, deadline_ms))?;
@@ -46,4 +44,10 @@ pub fn delete_overdue_events(gate: &Batch) -> Result<(), Error> {
 /// Returns true if an event of [`request_events`] has not arrived again.
 pub fn has_events(gate: &Batch, topic: Topic) -> Result<bool, Error> {
     Ok(gate.has_row("SELECT 1 FROM discarded_events WHERE topic = ?", [topic.0])?)
+}
+
+/// Returns the epoch of an event that starts with `head`, if it is a control event of `topic`.
+pub fn find_control_epoch(topic: Topic, id: EventId, head: &[u8]) -> Option<Epoch> {
+    let preamble = Preamble::parse(id, head).ok()?;
+    ((preamble.topic, preamble.class) == (topic, Class::Control)).then_some(preamble.epoch)
 }

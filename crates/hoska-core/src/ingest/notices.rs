@@ -7,9 +7,10 @@ use hoska_group::{
 use hoska_wire::envelope::Invitation;
 use hoska_wire::{Class, Envelope, EventId, Topic, codec};
 
+use crate::events::ConditionKind;
 use crate::events::records::Annotation;
 use crate::identity::expected_user::find_expected_user;
-use crate::transaction::{ConditionKind, Transaction};
+use crate::transaction::Transaction;
 use hoska_base::Error;
 
 /// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
@@ -127,8 +128,8 @@ impl Transaction<'_> {
 
     /// Lists the stored notices of `topic`, which may have arrived before the key that opens them.
     pub fn list_notices(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
-        let ids = self.list_ids(topic, Class::Control, 0)?;
-        ids.into_iter().filter_map(|id| self.find_envelope(id).transpose()).collect()
+        let ids = self.buckets.list_ids(topic, Class::Control, 0)?;
+        ids.into_iter().filter_map(|id| self.records.find_envelope(id).transpose()).collect()
     }
 
     pub fn has_invitation(&self, topic: Topic) -> Result<bool, Error> {

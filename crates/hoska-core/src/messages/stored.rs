@@ -1,0 +1,74 @@
+//! Stored messages. Only envelopes are stored, so reading a message decrypts it again.
+
+use std::sync::Arc;
+
+use hoska_gate::{Change, Entry};
+use hoska_group::{Message, RosterEntry, open_message};
+use hoska_wire::{Envelope, EventId, Topic};
+
+use crate::events::damage::request_damaged;
+use crate::events::records::{Annotation, is_damaged, parse_envelope};
+use crate::groups::keyring::{KeyAccess, ReadKey};
+use crate::transaction::Transaction;
+use hoska_base::Error;
+use hoska_store::decode;
+
+/// An applied message or chunk, decrypted.
+pub struct StoredMessage {
+    pub sequence: u64,
+    pub envelope: Envelope,
+    pub key: Arc<ReadKey>,
+    pub author: RosterEntry,
+    pub body: Message,
+}
+
+impl Transaction<'_> {
+    /// Returns the event `id` if it is an applied message or chunk of the group `topic`, and
+    /// the user has not deleted it.
+    pub fn find_message(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<Option<StoredMessage>, Error> {
+        match self.open_stored_message(topic, id) {
+            Err(error @ Error::Corrupt(_)) => Err(self.records.diagnose_event(id, error)),
+            result => result,
+        }
+    }
+
+    fn open_stored_message(
+        &mut self,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<Option<StoredMessage>, Error> {
+        let Some(Entry { change: Change::Applied, sequence, annotation, payload, .. }) =
+            self.gate.find_entry(id)?
+        else {
+            return Ok(None);
+        };
+        let envelope = parse_envelope(id, payload)?;
+        let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) = (
+            decode(&annotation)?,
+            envelope.header().key_id(),
+            envelope.topic() == topic && !envelope.is_pruned(),
+        ) else {
+            return match is_damaged(id, envelope.bytes().clone()) {
+                true => Err(Error::DamagedEvent(id)),
+                false => Ok(None),
+            };
+        };
+        let build_error = || Error::Corrupt(format!("applied message {id} is unreadable"));
+        let KeyAccess::Readable(key) = self.get_key_access(topic, key_id)? else {
+            return Err(build_error());
+        };
+        let body = open_message(&envelope, &key.content_key).map_err(|_| build_error())?;
+        let author = key.view.get_author(body.author_index).ok_or_else(build_error)?;
+        Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
+    }
+
+    /// Turns the error for a damaged event into `None` and a request, so that a list shows the others.
+    pub fn skip_damaged<T>(&mut self, result: Result<T, Error>) -> Result<Option<T>, Error> {
+        let Err(Error::DamagedEvent(id)) = result else { return result.map(Some) };
+        request_damaged(&mut self.gate, &mut self.buckets, id).map(|()| None)
+    }
+}

@@ -1,0 +1,4 @@
+//! The reads of an application that combine several layers.
+
+mod feed;
+mod status;
