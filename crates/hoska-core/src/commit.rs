@@ -179,6 +179,7 @@ impl Engine {
             self.memory.groups_with_work.extend(groups_with_work);
             self.memory.groups_awaiting_lookups.extend(groups_awaiting_lookups);
             self.memory.clear_caches();
+            self.group_caches.clear();
         }
         // SQLite reports an exceeded quota as a failed write.
         if matches!(&result, Err(Error::Store(cause))
@@ -236,14 +237,18 @@ impl Engine {
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
         output: &mut Option<Output<T>>,
     ) -> Result<(), Error> {
-        let mut transaction =
-            Transaction::new(self.gate.begin(&self.connection)?, &mut self.memory, &self.network);
+        let mut transaction = Transaction::new(
+            self.gate.begin(&self.connection)?,
+            &mut self.memory,
+            &mut self.group_caches,
+            &self.network,
+        );
         transaction.is_space_short = self.reserve.space.is_short();
         let change_count = self.connection.total_changes();
         let value = operation(&mut transaction)?;
         transaction.finish_operation()?;
         if !is_unmeasured && self.connection.total_changes() != change_count {
-            transaction.memory.sync_evidence.write_times(&transaction.gate)?;
+            transaction.memory.sync_evidence.write_times(&transaction.groups)?;
         }
         *output =
             Some(Output { value, is_read_only: self.connection.total_changes() == change_count });
@@ -294,6 +299,7 @@ impl Engine {
             self.roll_back_transaction();
             self.gate = gate;
             self.memory.clear_caches();
+            self.group_caches.clear();
         })
     }
 

@@ -30,6 +30,7 @@ mod group_commit;
 mod groups;
 mod identity;
 mod ingest;
+mod keys;
 mod membership;
 mod memory;
 mod messages;
@@ -70,6 +71,7 @@ pub use self::device_core::{
 };
 pub use self::environment::Environment;
 use self::group_commit::SyncState;
+use self::groups::GroupCaches;
 use self::memory::Memory;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
@@ -96,6 +98,7 @@ pub struct Engine {
     gate: Gate,
     network: Network,
     memory: Memory,
+    group_caches: GroupCaches,
     workload: Workload,
     /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
     user_reviews: lru::LruCache<
@@ -318,6 +321,7 @@ impl Engine {
             user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,
             small_transaction_count: 0,
+            group_caches: GroupCaches::default(),
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
         if engine.migration == Migration::Opening {

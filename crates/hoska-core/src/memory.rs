@@ -7,27 +7,18 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_group::{
-    Contact, DeviceId, DeviceSecrets, Group, RecoveryInbox, SiblingInbox, SyncProgress,
-};
+use hoska_group::{Contact, DeviceId, DeviceSecrets, RecoveryInbox, SiblingInbox, SyncProgress};
 use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, ShortId, Topic};
 use lru::LruCache;
 
 use crate::Environment;
-use crate::groups::keyring::KeyAccess;
 use crate::groups::merge_schedule::MergeSchedule;
-use crate::groups::revocation_order::RevocationOrder;
 use crate::ingest::repair::AnswerLog;
 use crate::membership::batches::ChangeBatches;
 use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
 use hoska_sync::store::{Changes, SyncTime, UploadPosition};
-
-/// A group that is not cached is replayed from the store when it is next needed.
-const CACHED_GROUP_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
-/// Each key keeps its view in memory.
-const CACHED_KEY_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 const MAX_DENIED_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
@@ -39,11 +30,6 @@ pub struct Memory {
     pub contact: Option<Arc<Contact>>,
     /// Set while the device looks for its user's groups after a recovery.
     pub recovery_inbox: Option<RecoveryInbox>,
-    pub groups: LruCache<Topic, Arc<Group>>,
-    pub key_accesses: LruCache<(Topic, EventId), KeyAccess>,
-    /// Groups that lack no revocation that this device knows from elsewhere.
-    pub groups_with_current_logs: BTreeSet<Topic>,
-    pub revocation_order: RevocationOrder,
     pub merge_schedule: MergeSchedule,
     pub change_batches: ChangeBatches,
     /// This device's last key of each group and when it was made, if its upload started at once.
@@ -116,9 +102,6 @@ pub struct Memory {
 
 impl Memory {
     pub fn new(environment: Environment, secrets: DeviceSecrets, contact: Option<Contact>) -> Self {
-        let mut groups = LruCache::unbounded();
-        // Unlike `LruCache::new`, this allocates no table for groups that the device does not have.
-        groups.resize(CACHED_GROUP_COUNT);
         let mut denied_ids = LruCache::unbounded();
         denied_ids.resize(MAX_DENIED_COUNT);
         Self {
@@ -126,10 +109,6 @@ impl Memory {
             secrets,
             contact: contact.map(Arc::new),
             recovery_inbox: None,
-            groups,
-            key_accesses: LruCache::new(CACHED_KEY_COUNT),
-            groups_with_current_logs: BTreeSet::new(),
-            revocation_order: RevocationOrder::default(),
             merge_schedule: MergeSchedule::default(),
             change_batches: ChangeBatches::default(),
             live_keys: BTreeMap::new(),
@@ -173,9 +152,6 @@ impl Memory {
 
     /// Forgets what a transaction that was rolled back may have changed.
     pub fn clear_caches(&mut self) {
-        self.groups.clear();
-        self.key_accesses.clear();
-        self.groups_with_current_logs.clear();
         self.log_delegates.clear();
         self.may_have_unconfirmed_grants = true;
         self.answer_log.clear();

@@ -472,7 +472,7 @@ impl Transaction<'_> {
         for &topic in &forwarded_topics {
             interests.insert(topic, build_interest(topic, TopicMode::Forwarded, Epoch::MAX, None));
         }
-        let mut open_topics = read_topics("SELECT topic FROM invitations")?;
+        let mut open_topics = self.invitations.list_topics()?;
         open_topics.push(self.memory.get_inbox());
         for &topic in &open_topics {
             interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
@@ -485,12 +485,13 @@ impl Transaction<'_> {
                 build_interest(topic, TopicMode::Subscribed, Epoch::MAX, Some(0..=0)),
             );
         }
-        open_topics.extend(read_topics("SELECT topic FROM groups WHERE is_pending")?);
-        let watched_topics = read_topics(
-            "SELECT topic FROM groups WHERE is_dropped UNION SELECT topic FROM unsynced_leaves
+        open_topics.extend(self.groups.list_topics(|row| row.is_pending)?);
+        let mut watched_topics = read_topics(
+            "SELECT topic FROM unsynced_leaves
              UNION SELECT topic FROM key_requests WHERE needs_sync",
         )?;
-        for (topic, EpochRange { first_epoch, last_epoch }) in self.list_epoch_ranges()? {
+        watched_topics.extend(self.groups.list_topics(|row| row.is_dropped)?);
+        for (topic, EpochRange { first_epoch, last_epoch }) in self.groups.list_epoch_ranges()? {
             let (mode, last_epoch) = match last_epoch {
                 Some(epoch) if !open_topics.contains(&topic) => (TopicMode::Archived, epoch),
                 _ => (TopicMode::Subscribed, Epoch::MAX),

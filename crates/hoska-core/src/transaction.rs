@@ -13,6 +13,11 @@ use crate::events::imports::Imports;
 use crate::events::records::Records;
 use crate::events::retention::Retention;
 use crate::events::unverified_imports::UnverifiedImports;
+use crate::groups::GroupCaches;
+use crate::groups::invitations::Invitations;
+use crate::groups::keyring::Keyring;
+use crate::groups::revocations::UserLogs;
+use crate::groups::state::Groups;
 use crate::memory::Memory;
 use crate::messages::acknowledgments::AcknowledgmentQueue;
 use crate::messages::duplicates::Block;
@@ -30,6 +35,10 @@ pub struct Transaction<'a> {
     pub imports: Imports<'a>,
     pub unverified_imports: UnverifiedImports<'a>,
     pub retention: Retention<'a>,
+    pub groups: Groups<'a>,
+    pub keyring: Keyring<'a>,
+    pub user_logs: UserLogs<'a>,
+    pub invitations: Invitations<'a>,
     pub memory: &'a mut Memory,
     network: &'a Network,
     listed_relays: OnceCell<BTreeSet<RelayId>>,
@@ -53,7 +62,12 @@ pub struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(gate: Batch<'a>, memory: &'a mut Memory, network: &'a Network) -> Self {
+    pub fn new(
+        gate: Batch<'a>,
+        memory: &'a mut Memory,
+        caches: &'a mut GroupCaches,
+        network: &'a Network,
+    ) -> Self {
         memory.advance_clock();
         Self {
             previous_upload_number: memory.last_upload_number,
@@ -64,6 +78,10 @@ impl<'a> Transaction<'a> {
             imports: Imports::new(*gate),
             unverified_imports: UnverifiedImports::new(*gate),
             retention: Retention::new(*gate),
+            groups: Groups::new(*gate, &mut caches.states),
+            keyring: Keyring::new(*gate, &mut caches.keys),
+            user_logs: UserLogs::new(*gate, &mut caches.logs),
+            invitations: Invitations::new(*gate),
             gate,
             memory,
             network,

@@ -1,18 +1,26 @@
-//! Each group's view and keys.
+//! The second layer: each group's view and keys, and the users' logs. It authors nothing.
 
-pub(crate) mod announcements;
-pub(crate) mod blockers;
-pub(crate) mod control_events;
-pub(crate) mod former_groups;
-pub(crate) mod key_requests;
+pub(crate) mod invitations;
 pub(crate) mod keyring;
 pub(crate) mod merge_schedule;
-pub(crate) mod queries;
-pub(crate) mod reactivation;
-pub(crate) mod revocation_order;
+mod revocation_order;
 pub(crate) mod revocations;
-pub(crate) mod rotation;
-pub(crate) mod standing;
 pub(crate) mod state;
 pub(crate) mod unopened_events;
-pub(crate) mod unopened_keys;
+
+/// The part of this layer's state that outlasts a transaction.
+#[derive(Default)]
+pub struct GroupCaches {
+    pub states: state::StateCache,
+    pub keys: keyring::KeyCache,
+    pub logs: revocations::LogCache,
+}
+
+impl GroupCaches {
+    /// Forgets what a transaction that was rolled back may have changed.
+    pub fn clear(&mut self) {
+        self.states.clear();
+        self.keys.clear();
+        self.logs.clear();
+    }
+}

@@ -4,7 +4,6 @@ use hoska_group::{
     DeviceKeys, LinkRequest, LinkedDevice, LogError, LogSigner, Notice, RecoveryInbox,
     RevocationInbox, UserLog,
 };
-use hoska_wire::Topic;
 
 use crate::Engine;
 use crate::outbox::permit::{Subject, Timing};
@@ -37,7 +36,7 @@ impl Engine {
             transaction.publish_log(log)?;
             let contact = (*transaction.get_signer()?.contact).clone();
             transaction.send_link_notice(&keys, &Notice::Link { token, contact })?;
-            for topic in transaction.list_live_groups()? {
+            for topic in transaction.groups.list_live_groups()? {
                 if transaction.delegate_log_delivery(topic)? {
                     continue;
                 }
@@ -47,7 +46,7 @@ impl Engine {
                 {
                     transaction.rotate_if_logs_are_missing(topic)?;
                 } else {
-                    transaction.require_rotation(topic)?;
+                    transaction.groups.require_rotation(topic)?;
                     transaction.queue_keyring(topic, device_id)?;
                     transaction.update_invitee_inboxes(topic)?;
                 }
@@ -125,8 +124,8 @@ impl Transaction<'_> {
     /// of this one.
     fn check_device_is_unused(&mut self, device: DeviceId) -> Result<(), Error> {
         let own_user = self.get_user_id()?;
-        for (topic, _) in self.list_epoch_ranges()? {
-            let Some(group) = self.find_group(topic)? else { continue };
+        for (topic, _) in self.groups.list_epoch_ranges()? {
+            let Some(group) = self.groups.find_group(topic)? else { continue };
             let has_device =
                 |user| group.list_linked_devices(user).iter().any(|it| it.id == device);
             if let Some(user) =
@@ -143,7 +142,7 @@ impl Transaction<'_> {
     /// Fails if a lookup has found another user's claim to `request`.
     fn check_request_is_unclaimed(&self, request: &LinkRequest) -> Result<(), Error> {
         let claim = request.derive_claim(self.get_user_id()?);
-        match self.find_revoking_log(claim.user_id())? {
+        match self.user_logs.find_revoking_log(claim.user_id())? {
             Some(claims) if claim.lacks_entries_of(&claims) => Err(Error::NotPermitted(format!(
                 "device {} of link_request already belongs to another user",
                 request.keys.derive_id()
@@ -193,12 +192,12 @@ impl Transaction<'_> {
         self.load_invitee_inboxes()?;
         // A reset can reactivate this device, and a group that it has not entered needs the log
         // too.
-        let standings = self.list_epoch_ranges()?.into_iter();
+        let standings = self.groups.list_epoch_ranges()?.into_iter();
         let other_groups = standings.filter(|(_, standing)| standing.last_epoch.is_some());
         self.changed_groups.extend(other_groups.map(|(topic, _)| topic));
         self.update_changed_groups()?;
-        for topic in self.list_live_groups()? {
-            self.require_rotation(topic)?;
+        for topic in self.groups.list_live_groups()? {
+            self.groups.require_rotation(topic)?;
             self.record_exclusion_time(topic, self.get_user_id()?)?;
             self.start_local_review(topic)?;
         }
@@ -211,8 +210,7 @@ impl Transaction<'_> {
         if !self.gate.has_row("SELECT 1 FROM undelivered_exclusions", [])? {
             return Ok(());
         }
-        let query = "SELECT topic FROM invitations";
-        let mut topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        let mut topics = self.invitations.list_topics()?;
         topics.push(self.memory.get_inbox());
         topics.extend(self.find_subscribed_sibling_inbox()?);
         topics.extend(self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic));
@@ -221,9 +219,12 @@ impl Transaction<'_> {
         {
             return Ok(());
         }
-        let query = "SELECT topic FROM groups WHERE needs_rotation AND last_epoch IS NULL";
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            if self.get_joined_group(topic)?.lacks_log_entries(&self.get_signer()?.contact.log) {
+        for topic in self.groups.list_topics(|row| row.needs_rotation && row.is_live())? {
+            if self
+                .groups
+                .get_joined_group(topic)?
+                .lacks_log_entries(&self.get_signer()?.contact.log)
+            {
                 return Ok(());
             }
         }

@@ -3,6 +3,7 @@
 pub(crate) mod device_labels;
 pub(crate) mod devices;
 pub(crate) mod expected_user;
+pub(crate) mod known_logs;
 pub(crate) mod profile;
 pub(crate) mod recovery;
 pub(crate) mod resets;

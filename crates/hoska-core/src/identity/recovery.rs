@@ -27,7 +27,7 @@ impl Engine {
     /// Returns what lookups have found of the log of the user that owns `recovery_key`.
     pub fn find_user_log(&mut self, recovery_key: &str) -> Result<Option<UserLog>, Error> {
         let user = parse_recovery_key(recovery_key)?.user_id();
-        self.transact(|transaction| transaction.find_revoking_log(user))
+        self.transact(|transaction| transaction.user_logs.find_revoking_log(user))
     }
 }
 
@@ -70,17 +70,15 @@ impl Transaction<'_> {
     /// Lets a later recovery or reset of this user open the removal that this device has just authored.
     /// That device would otherwise wait for another holder of the key.
     pub fn record_own_removal_for_recovery(&mut self, topic: Topic) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         self.record_in_recovery_inbox(&group, &signer.contact.log)
     }
 
     /// Records a migrated group in the user's own recovery inbox, once. An admin does so for every
     /// member, whose devices may be lost before their upgrade, or join only after it.
     pub fn record_migrated_group(&mut self, topic: Topic) -> Result<(), Error> {
-        let update =
-            "UPDATE groups SET needs_recovery_entry = 0 WHERE topic = ? AND needs_recovery_entry";
-        if self.memory.is_synced(topic) && self.gate.execute(update, [topic.0])? > 0 {
-            let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        if self.memory.is_synced(topic) && self.groups.take_recovery_entry_flag(topic)? {
+            let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
             self.record_in_recovery_inbox(&group, &signer.contact.log)?;
             let user = signer.contact.log.user_id();
             if group.is_admin(user) {
@@ -126,8 +124,13 @@ impl Transaction<'_> {
         let notice = self.memory.recovery_inbox.as_ref().and_then(|inbox| inbox.open(envelope));
         let Some(Notice::KeyShare { group, keys }) = notice else { return Ok(()) };
         keys.first().map_or(Ok(()), |(key_id, key)| {
-            self.add_candidate(*key_id, key)?;
-            self.open_invitation(group, *key_id)
+            self.keyring.add_candidate(&mut self.gate, *key_id, key)?;
+            self.invitations.open_invitation(
+                &mut self.gate,
+                &mut self.memory.changes,
+                group,
+                *key_id,
+            )
         })
     }
 

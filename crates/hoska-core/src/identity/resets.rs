@@ -116,7 +116,7 @@ impl Transaction<'_> {
     /// Acts on what a lookup of the user's own logs has found.
     pub(crate) fn finish_own_lookup(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
         self.check_reset(outcome)?;
-        if let Some(known) = self.find_revoking_log(self.get_user_id()?)? {
+        if let Some(known) = self.user_logs.find_revoking_log(self.get_user_id()?)? {
             self.merge_own_log(&known)?;
             self.update_changed_groups()?;
         }
@@ -131,7 +131,9 @@ impl Transaction<'_> {
     fn check_reset(&mut self, outcome: LookupOutcome) -> Result<(), Error> {
         let Some(reset_log) = self.find_reset_log()? else { return Ok(()) };
         let own = self.get_signer()?.contact.log.clone();
-        let logs = Vec::from_iter(self.find_revoking_log(own.user_id())?.into_iter().chain([own]));
+        let logs = Vec::from_iter(
+            self.user_logs.find_revoking_log(own.user_id())?.into_iter().chain([own]),
+        );
         let is_outranked =
             |log: &UserLog| log.compute_next_generation() > reset_log.compute_next_generation();
         // A reset or recovery that is not from the future may be the owner's response to this device's loss.
@@ -190,7 +192,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let mut log = self.get_signer()?.contact.log.clone();
         // A lookup may have found a recovery or reset from a clock that is ahead of this one.
-        let known = self.find_revoking_log(log.user_id())?;
+        let known = self.user_logs.find_revoking_log(log.user_id())?;
         let generation = (self.memory.environment.get_unix_seconds())
             .max(known.map_or(0, |known| known.compute_next_generation()));
         log.reset(recovery_key, kept, generation)
@@ -208,7 +210,7 @@ impl Transaction<'_> {
         self.gate.execute("INSERT INTO unchecked_reset VALUES (?)", [codec::encode(&log)])?;
         self.memory.changes.has_unchecked_grants = true;
         let inbox = RevocationInbox::new(&log);
-        let topics = self.list_live_groups()?;
+        let topics = self.groups.list_live_groups()?;
         topics.into_iter().try_for_each(|topic| self.track_grant(topic, &inbox, None))
     }
 

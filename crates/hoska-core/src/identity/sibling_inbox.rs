@@ -26,7 +26,7 @@ impl Transaction<'_> {
     /// of the granted contact.
     pub fn record_in_sibling_inbox(&mut self, group: &Group, log: &UserLog) -> Result<(), Error> {
         let Some(inbox) = group.derive_inbox() else { return Ok(()) };
-        let known = self.find_revoking_log(log.user_id())?;
+        let known = self.user_logs.find_revoking_log(log.user_id())?;
         let other_logs = Vec::from_iter(known.into_iter().chain(group.get_user_log(log.user_id())));
         let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
         let entries = SiblingInbox::seal_entries(secrets, log, &other_logs, inbox, rng)?;
@@ -174,12 +174,12 @@ impl Transaction<'_> {
             (&signer.contact.log, self.gate.query_all(query, [], |row| row.try_into())?);
         for (topic, key) in rows {
             let inbox = GroupInbox { topic: Topic(topic), agreement_key: AgreementKey(key) };
-            if self.is_live_in(inbox.topic)? {
+            if self.groups.is_live_in(inbox.topic)? {
                 self.gate.execute("DELETE FROM unjoined_groups WHERE topic = ?", [topic])?;
                 continue;
             }
             // The key event that an invitation names may never arrive, so an exclusion does not wait.
-            if log.has_exclusions() || !self.has_invitation(inbox.topic)? {
+            if log.has_exclusions() || !self.invitations.has_invitation(inbox.topic)? {
                 let update =
                     "UPDATE unjoined_groups SET has_log = 1 WHERE topic = ? AND agreement_key = ?";
                 self.gate.execute(update, (topic, key))?;
@@ -217,7 +217,11 @@ impl Transaction<'_> {
 
     fn find_notice_group(&mut self, envelope: &Envelope) -> Result<Option<Arc<Group>>, Error> {
         let topic = envelope.topic();
-        if self.find_epoch_range(topic)?.is_some() { self.find_group(topic) } else { Ok(None) }
+        if self.groups.find_epoch_range(topic)?.is_some() {
+            self.groups.find_group(topic)
+        } else {
+            Ok(None)
+        }
     }
 
     fn open_sibling_entry(

@@ -1,8 +1,11 @@
 //! From an envelope to its outcome. Own events take the same path as received ones.
 
+mod control_events;
+mod former_groups;
 mod notices;
 mod reevaluation;
 pub(crate) mod repair;
+mod standing;
 mod topics;
 
 use std::collections::BTreeMap;
@@ -107,10 +110,10 @@ impl Transaction<'_> {
     /// Copies of one key event can carry different wraps, so even a duplicate can add something.
     fn process_wraps(&mut self, envelope: &Envelope, is_duplicate: bool) -> Result<(), Error> {
         let id = envelope.id();
-        if self.find_verified_secret(id)?.is_none()
+        if self.keyring.find_verified_secret(id)?.is_none()
             && let Some(secret) = unwrap_secret(envelope, &self.memory.secrets)
         {
-            self.add_verified_secret(id, &secret)?;
+            self.keyring.add_verified_secret(&mut self.gate, id, &secret)?;
         }
         if is_duplicate
             && let Some(stored) = self.records.find_envelope(id)?

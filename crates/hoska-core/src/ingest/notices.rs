@@ -13,9 +13,6 @@ use crate::identity::expected_user::find_expected_user;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
-/// Anyone can send invitations, and each costs a subscription, so only the newest are kept.
-const MAX_OPEN_INVITATIONS: usize = 4096;
-
 impl Transaction<'_> {
     pub(crate) fn process_notice(
         &mut self,
@@ -41,7 +38,12 @@ impl Transaction<'_> {
         let is_linked = self.memory.contact.is_some();
         let link = Condition { id: EventId(inbox.0), condition_kind: ConditionKind::LINK };
         match notice {
-            Notice::Invitation { group, key_id } => self.open_invitation(group, key_id)?,
+            Notice::Invitation { group, key_id } => self.invitations.open_invitation(
+                &mut self.gate,
+                &mut self.memory.changes,
+                group,
+                key_id,
+            )?,
             Notice::Link { contact, .. } if is_linked => {
                 self.receive_further_link(&sender, &contact.log)?
             }
@@ -95,7 +97,9 @@ impl Transaction<'_> {
                 None => return self.hold_for_upgrade(ready.into()),
             },
             Notice::KeyShare { keys, .. } => {
-                keys.iter().try_for_each(|(key_id, key)| self.add_candidate(*key_id, key))?;
+                keys.iter().try_for_each(|(key_id, key)| {
+                    self.keyring.add_candidate(&mut self.gate, *key_id, key)
+                })?;
             }
             Notice::KeyRequest { group, log, key_ids } => {
                 self.record_key_request(group, log.user_id(), envelope.id(), &key_ids)?;
@@ -115,13 +119,18 @@ impl Transaction<'_> {
                 Ok(key) => key,
                 Err(rejection) => return Ok(self.gate.reject(ready, &rejection.to_string())?),
             };
-        let is_applied = match self.find_group(group) {
+        let is_applied = match self.groups.find_group(group) {
             // The rest of the inbox must not wait for the repair of that group.
             Err(Error::DamagedEvent(_)) => false,
             group => group?.is_some_and(|group| group.has_inviting_key(&control_commitment)),
         };
         if !is_applied {
-            self.open_invitation(group, EventId(control_commitment))?;
+            self.invitations.open_invitation(
+                &mut self.gate,
+                &mut self.memory.changes,
+                group,
+                EventId(control_commitment),
+            )?;
         }
         Ok(self.gate.settle(ready, &codec::encode(&Annotation::Notice))?)
     }
@@ -130,33 +139,5 @@ impl Transaction<'_> {
     pub fn list_notices(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
         let ids = self.buckets.list_ids(topic, Class::Control, 0)?;
         ids.into_iter().filter_map(|id| self.records.find_envelope(id).transpose()).collect()
-    }
-
-    pub fn has_invitation(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.gate.has_row("SELECT 1 FROM invitations WHERE topic = ?", [topic.0])?)
-    }
-
-    /// Ends the invitations that name `key_id`, which is an event ID or a control commitment. From here
-    /// on, membership decides the subscription.
-    pub(crate) fn close_invitations(&mut self, key_id: EventId) -> Result<(), Error> {
-        if self.gate.execute("DELETE FROM invitations WHERE key_id = ?", [key_id.0])? > 0 {
-            self.memory.changes.has_new_interests = true;
-        }
-        Ok(())
-    }
-
-    pub fn open_invitation(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
-        if self.gate.find_entry(key_id)?.is_some() {
-            return Ok(());
-        }
-        self.gate
-            .execute("INSERT OR IGNORE INTO invitations VALUES (?, ?)", (key_id.0, topic.0))?;
-        self.gate.execute(
-            "DELETE FROM invitations WHERE rowid <= (SELECT max(rowid) FROM invitations) - ?",
-            [MAX_OPEN_INVITATIONS],
-        )?;
-        self.gate.resume_requests(topic)?;
-        self.memory.changes.has_new_interests = true;
-        Ok(())
     }
 }

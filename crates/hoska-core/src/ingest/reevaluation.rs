@@ -40,16 +40,17 @@ impl Transaction<'_> {
                 }
             }
         }
-        self.changed_groups.extend(self.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
+        self.changed_groups
+            .extend(self.groups.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
         Ok(())
     }
 
     /// Evaluates the opaque messages under the keys to which a restoration entitles the user.
     pub(crate) fn reevaluate_restored_messages(&mut self, group: &Group) -> Result<(), Error> {
         for key_id in group.list_restored_keys(self.get_user_id()?) {
-            self.memory.key_accesses.pop(&(group.id(), key_id));
+            self.keyring.forget_access(group.id(), key_id);
             for id in self.gate.list_opaque(&key_id.key_prefix().0)? {
-                self.record_reopened_key(key_id)?;
+                self.keyring.record_reopened_key(key_id)?;
                 self.reopen(id, |envelope_key| envelope_key == (group.id(), Some(key_id)))?;
             }
         }

@@ -13,7 +13,7 @@ use hoska_wire::{Epoch, EventId, Topic};
 use crate::events::ConditionKind;
 use crate::events::discarded_events;
 use crate::events::discarded_events::find_control_epoch;
-use crate::groups::key_requests::BROADCAST_ATTEMPT_COUNT;
+use crate::keys::key_requests::BROADCAST_ATTEMPT_COUNT;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_sync::store::Request;
@@ -168,7 +168,7 @@ impl Transaction<'_> {
         entries.truncate(MAX_PREFETCHED_COUNT);
         // A joiner opens the keys from its own one backwards. After that, events that arrive in causal
         // order apply at once, where others would displace each other from the held set.
-        if self.find_group(topic)?.is_some() {
+        if self.groups.find_group(topic)?.is_some() {
             entries.sort_unstable();
         }
         // A fetch requests its last IDs first.
@@ -180,7 +180,8 @@ impl Transaction<'_> {
         else {
             return Ok(());
         };
-        let Some(group) = self.find_group(topic)?.filter(|group| group.is_responder(own, &request))
+        let Some(group) =
+            self.groups.find_group(topic)?.filter(|group| group.is_responder(own, &request))
         else {
             return Ok(());
         };
@@ -199,7 +200,7 @@ impl Transaction<'_> {
         for id in request.ids {
             match request.kind {
                 RequestKind::Keys if group.contains(id) => {
-                    let answer = (request.requester, id, self.find_secret(id)?.is_some());
+                    let answer = (request.requester, id, self.keyring.find_secret(id)?.is_some());
                     let log = &mut self.memory.answer_log;
                     if log.deferred_keys.len() < MAX_DEFERRED_KEY_COUNT
                         && log.admits_answer(now, &answer)
@@ -244,14 +245,14 @@ impl Transaction<'_> {
         let mut key_ids = BTreeMap::<Author, Vec<EventId>>::new();
         for (_, requester, id) in Vec::from_iter(deferred_keys.extract_if(.., |it| it.0 == topic)) {
             // An answer without the secret must not keep a later one from sending it.
-            let has_secret =
-                self.find_secret(id)?.is_some() && self.can_share_secrets(topic, requester.user)?;
+            let has_secret = self.keyring.find_secret(id)?.is_some()
+                && self.can_share_secrets(topic, requester.user)?;
             if self.memory.answer_log.record_answer(now, (requester, id, has_secret)) {
                 key_ids.entry(requester).or_default().push(id);
             }
         }
         for (requester, ids) in key_ids {
-            if let Some(group) = self.find_group(topic)?
+            if let Some(group) = self.groups.find_group(topic)?
                 && self.get_author().is_some_and(|own| group.is_live(own))
                 && group.is_live(requester)
             {
@@ -268,7 +269,7 @@ impl Transaction<'_> {
         topic: Topic,
         request: &mut hoska_group::Request,
     ) -> Result<(), Error> {
-        let (signer, Some(group)) = (self.get_signer()?, self.find_group(topic)?) else {
+        let (signer, Some(group)) = (self.get_signer()?, self.groups.find_group(topic)?) else {
             return Ok(());
         };
         // Every member receives it, and a few requesters would fill a narrow link.
@@ -293,7 +294,7 @@ impl Transaction<'_> {
         requester: Author,
         log: &UserLog,
     ) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let member = group.get_current_view().find_member(requester.user);
         let Some(member) = member.filter(|_| log.user_id() == requester.user) else {
             return Ok(());
@@ -322,7 +323,7 @@ impl Transaction<'_> {
         } else {
             self.record_log(log)?;
         }
-        self.require_rotation(topic)?;
+        self.groups.require_rotation(topic)?;
         self.memory.groups_with_work.insert(topic);
         Ok(())
     }
@@ -352,6 +353,8 @@ impl Transaction<'_> {
     }
 
     fn is_subscribed(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.is_live_in(topic)? || self.is_pending_in(topic)? || self.has_invitation(topic)?)
+        Ok(self.groups.is_live_in(topic)?
+            || self.groups.is_pending_in(topic)?
+            || self.invitations.has_invitation(topic)?)
     }
 }

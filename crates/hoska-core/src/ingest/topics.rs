@@ -12,10 +12,9 @@ impl Transaction<'_> {
     /// Lists the inboxes and the groups that the device is in, is invited to or waits for. It can
     /// obtain the keys of no other topic, so it only carries their held events.
     pub fn list_own_topics(&self) -> Result<BTreeSet<Topic>, Error> {
-        let query = "SELECT topic FROM invitations
-                     UNION SELECT topic FROM groups WHERE is_pending OR is_dropped";
-        let invited = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
-        let topics = self.list_live_groups()?.into_iter().chain(invited);
+        let groups =
+            self.groups.list_topics(|row| row.is_live() || row.is_pending || row.is_dropped)?;
+        let topics = groups.into_iter().chain(self.invitations.list_topics()?);
         let recovery_inbox = self.memory.recovery_inbox.as_ref().map(RecoveryInbox::topic);
         let inboxes = recovery_inbox.into_iter().chain(self.find_subscribed_sibling_inbox()?);
         Ok(topics.chain(inboxes).chain([self.memory.get_inbox()]).collect())

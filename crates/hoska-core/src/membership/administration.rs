@@ -33,11 +33,11 @@ impl Engine {
             return Err(Error::from_argument("name", "it is blank"));
         }
         self.transact(|transaction| {
-            let is_current = transaction.get_joined_group(group_id)?.get_name() == name;
+            let is_current = transaction.groups.get_joined_group(group_id)?.get_name() == name;
             if transaction.cancel_queued_rename(group_id)? && is_current {
                 return Ok(());
             }
-            let can_wait = transaction.uses_relays()? && transaction.is_live_in(group_id)?;
+            let can_wait = transaction.uses_relays()? && transaction.groups.is_live_in(group_id)?;
             let timing = if can_wait { Timing::AfterSync } else { Timing::Immediate };
             match transaction.find_sealing_blocker(group_id, Subject::Change, timing)? {
                 Ok(permit) => return transaction.rename_group(&permit, name),
@@ -45,7 +45,7 @@ impl Engine {
             }
             // The event is discarded. It shows that the rename is permitted now.
             let (signer, group) =
-                (transaction.get_signer()?, transaction.get_joined_group(group_id)?);
+                (transaction.get_signer()?, transaction.groups.get_joined_group(group_id)?);
             group.rename(signer.as_local(), name, &mut transaction.memory.environment.rng)?;
             transaction.queue_change(group_id, &QueuedChange::Rename { name: name.to_owned() })
         })
@@ -64,10 +64,10 @@ impl Engine {
         self.transact(|transaction| {
             let is_held = setting == UnsyncedSealing::Hold;
             let is_acceptance = !is_held
-                && !transaction.get_joined_group(group_id)?.holds_unsynced_drafts()
+                && !transaction.groups.get_joined_group(group_id)?.holds_unsynced_drafts()
                 && transaction.has_unconfirmed_release(group_id)?;
             if !is_acceptance {
-                transaction.get_joined_group(group_id)?;
+                transaction.groups.get_joined_group(group_id)?;
                 transaction.check_not_blocked(group_id)?;
                 transaction.rotate_before_membership_event(group_id)?;
                 transaction.author_events(group_id, |group, local, rng| {
@@ -140,7 +140,7 @@ impl Engine {
     pub fn try_demote(&mut self, group_id: GroupId, user_id: UserId) -> Result<bool, Error> {
         self.transact(|transaction| {
             let mut grants = transaction.list_queued_grants(group_id)?.into_iter();
-            let is_conclusive = transaction.get_joined_group(group_id)?.is_admin(user_id)
+            let is_conclusive = transaction.groups.get_joined_group(group_id)?.is_admin(user_id)
                 || grants.any(|(contact, _)| contact.log.user_id() == user_id)
                 || transaction.has_current_view(group_id)?
                 || !transaction.uses_relays()?;
@@ -199,7 +199,7 @@ impl Transaction<'_> {
         topic: GroupId,
         user_ids: &[UserId],
     ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let membership_gaps = group.list_membership_gaps();
         let is_reverted = !list_reverted_removals(&self.gate, &group)?.is_empty();
         let find_user = |&user_id| {
@@ -254,7 +254,7 @@ impl Transaction<'_> {
         // This call replaces the member's queued grants. Their device updates need not wait.
         for (contact, _) in self.list_queued_grants(topic)? {
             if contact.log.user_id() == user_id
-                && self.get_joined_group(topic)?.lacks_log_entries(&contact.log)
+                && self.groups.get_joined_group(topic)?.lacks_log_entries(&contact.log)
             {
                 // As a mere change, it readmits no creator.
                 if let Ok(permit) =
@@ -268,7 +268,7 @@ impl Transaction<'_> {
                 }
             }
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let member = group.get_current_view().find_member(user_id);
         if member.is_none() && role == Role::Member && self.demote_queued_grants(topic, user_id)? {
             return Ok(());
@@ -311,7 +311,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn seal_demotion(&mut self, topic: GroupId, user_id: UserId) -> Result<(), Error> {
-        self.get_joined_group(topic)?.check_successor(user_id)?;
+        self.groups.get_joined_group(topic)?.check_successor(user_id)?;
         self.rotate_before_membership_event(topic)?;
         self.author_events(topic, |group, local, rng| group.demote(local, user_id, rng))?;
         self.start_local_review(topic)

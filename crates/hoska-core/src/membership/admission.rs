@@ -108,9 +108,9 @@ impl Transaction<'_> {
                     self.record_log(&log)?;
                 }
             }
-            self.merge_revocations(&mut contact.log)?;
+            self.user_logs.merge_revocations(&mut contact.log)?;
             // Whoever copies the contact from this group needs a sibling key, unless a lookup has one.
-            let known = self.find_revoking_log(inbox.user_id())?;
+            let known = self.user_logs.find_revoking_log(inbox.user_id())?;
             if known.is_some_and(|known| !known.list_sibling_keys().is_empty()) {
                 contact.log = contact.log.without_sibling_keys();
             }
@@ -145,10 +145,10 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let needs_sync = self.needs_sync_to_invite(&authored)?;
         let (topic, invitations) = (authored.group, std::mem::take(&mut authored.invitations));
-        let is_creation = self.find_group(topic)?.is_none();
+        let is_creation = self.groups.find_group(topic)?.is_none();
         let event_ids = Vec::from_iter(authored.events.iter().map(Envelope::id));
         self.submit_events(authored, needs_sync)?;
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let mut roster = Vec::from_iter(group.get_current_view().iter_roster());
         roster.retain(|entry| {
             admission.contacts.iter().any(|(_, inbox)| inbox.user_id() == entry.author.user)

@@ -167,8 +167,12 @@ impl Transaction<'_> {
     /// Queues the removal of `user` and returns true, if it can wait for an open batch.
     fn join_removal_batch(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
         if !self.is_batch_open(topic, ChangeKind::Removal)?
-            || !self.is_live_in(topic)?
-            || !can_remove_in_batch(&*self.get_joined_group(topic)?, self.get_user_id()?, user)
+            || !self.groups.is_live_in(topic)?
+            || !can_remove_in_batch(
+                &*self.groups.get_joined_group(topic)?,
+                self.get_user_id()?,
+                user,
+            )
             || self.gate.has_row("SELECT 1 FROM restored_removals WHERE user = ?", [user.0])?
         {
             return Ok(false);

@@ -50,7 +50,7 @@ impl BindingStore for Engine {
 impl Transaction<'_> {
     /// Returns the name of `user`, which the group no longer shows after a removal.
     pub(crate) fn get_member_name(&mut self, topic: Topic, user: UserId) -> Result<String, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let name = group.get_current_view().find_member(user).map(|member| member.name.to_string());
         Ok(name.or_else(|| Some(group.find_dropped_user(user)?.contact.name)).unwrap_or_default())
     }
@@ -62,7 +62,7 @@ impl Transaction<'_> {
         user: UserId,
         name: &str,
     ) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let position = insert_exclusion(&self.gate, (Some(topic), None), user, name)?;
         insert_frontier(&self.gate, position, &group)?;
         self.memory.changes.has_unbound_events = true;
@@ -102,8 +102,8 @@ impl Transaction<'_> {
             if self.gate.has_row("SELECT 1 FROM undelivered_exclusions", [])? {
                 break;
             }
-            for topic in self.list_live_groups()? {
-                let group = self.get_joined_group(topic)?;
+            for topic in self.groups.list_live_groups()? {
+                let group = self.groups.get_joined_group(topic)?;
                 insert_frontier(&self.gate, position, &group)?;
             }
             self.memory.changes.has_unbound_events = true;

@@ -45,7 +45,7 @@ impl Engine {
             let group_id = authored.group;
             transaction.submit_admission(authored, admission)?;
             if let Some(predecessor) = group.predecessor
-                && let Some(predecessor) = transaction.find_group(predecessor)?
+                && let Some(predecessor) = transaction.groups.find_group(predecessor)?
                 && transaction.holds_drafts(&predecessor)?
             {
                 transaction.author_events(group_id, |group, local, rng| {
@@ -160,7 +160,8 @@ impl Transaction<'_> {
                 }
             }
         }
-        let (contacts, group) = (self.update_contacts(admission)?, self.get_joined_group(topic)?);
+        let (contacts, group) =
+            (self.update_contacts(admission)?, self.groups.get_joined_group(topic)?);
         let users = || admission.iter_logs().map(UserLog::user_id);
         let has_joiner = users().any(|user| group.get_current_view().find_member(user).is_none());
         let mut queued_admins = self.list_queued_grants(topic)?;
@@ -206,7 +207,7 @@ impl Transaction<'_> {
             Err(blocker) => return Err(self.convert_blocker(topic, blocker)?),
         }
         // The events are discarded. They show that the grant is permitted now.
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let (local, rng) = (signer.as_local(), &mut self.memory.environment.rng);
         match admission.is_readmission {
             true => group.readmit(local, &contacts, role, rng)?,
@@ -234,7 +235,7 @@ impl Transaction<'_> {
     /// They could not be restored afterwards, and only an admin can tell that user from an accomplice.
     /// It passes for a user whose grant a void removal or leave has ended, who cannot be removed again.
     fn check_restorable(&mut self, topic: GroupId, admission: &Admission) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let rng = &mut self.memory.environment.rng;
         for user in admission.iter_logs().map(UserLog::user_id) {
             if !admission.is_readmission
@@ -261,19 +262,19 @@ impl Transaction<'_> {
         let (topic, contacts) = (permit.get_topic(), self.update_contacts(admission)?);
         // The rotation may already carry these logs.
         let is_device_update = {
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             role == hoska_group::Role::Member
                 && !contacts.is_empty()
                 && contacts.iter().all(|contact| group.lacks_log_entries(&contact.log))
         };
         // A grant of the creator follows its removals, which change no state once it is back.
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let mut removal_ids = list_reverted_removals(&self.gate, &group)?;
         removal_ids.retain(|&id| !group.is_in_frontier(id));
         drop(group);
         removal_ids.into_iter().try_for_each(|id| self.rotate_key(topic, Some(id)))?;
         self.rotate_before_membership_event(topic)?;
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let local = signer.as_local().with_deferral(self.defers_admission(Some(topic), admission)?);
         let rng = &mut self.memory.environment.rng;
         let result = match admission.is_readmission {
@@ -297,7 +298,7 @@ impl Transaction<'_> {
                 self.cancel_queued_demotion(topic, user)?;
             }
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let lacks_role = |&user: &UserId| {
             group.get_current_view().find_member(user).is_none_or(|member| member.role < role)
         };
@@ -312,7 +313,7 @@ impl Transaction<'_> {
 
     /// Returns true if `user` is a member or a dropped user.
     pub(crate) fn is_granted_in(&mut self, topic: GroupId, user: UserId) -> Result<bool, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         Ok(group.get_current_view().find_member(user).is_some()
             || group.find_dropped_user(user).is_some())
     }
@@ -357,8 +358,8 @@ impl Transaction<'_> {
         self.cancel_queued_leaves(topic)?;
         // On a stale view, the last two admins could both leave. The recovery key cannot be stored.
         let needs_sync = recovery_key.is_none()
-            && self.is_live_in(topic)?
-            && (self.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
+            && self.groups.is_live_in(topic)?
+            && (self.groups.get_joined_group(topic)?.needs_successor(self.get_user_id()?)
                 || self.needs_own_key_to_leave(topic)?)
             && self.find_leave_blocker(topic, Timing::AfterSync)?.is_some();
         if !(self.has_unsealed_work(topic)? || needs_sync) || !can_queue {
@@ -390,7 +391,7 @@ impl Transaction<'_> {
 
     /// Fails if the group would have members but no admin after the queued grants and this user's leave.
     fn check_queued_successor(&mut self, topic: GroupId) -> Result<(), Error> {
-        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
         let mut grants = self.list_queued_grants(topic)?;
         grants.retain(|(contact, _)| contact.log.user_id() != own_user);
         if grants.iter().any(|(_, role)| *role == hoska_group::Role::Admin) {
@@ -407,7 +408,7 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let user = signer.contact.log.user_id();
         group.check_successor(user)?;
         // A sibling's events may be in transit, and those of a replaced device may lack their keys

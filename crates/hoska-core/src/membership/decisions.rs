@@ -31,19 +31,21 @@ impl Transaction<'_> {
         self.rotate_if_logs_are_missing(topic)?;
         let user = self.get_user_id()?;
         // The last admin cannot leave, so a user who is leaving lets the next member succeed.
-        if self.get_joined_group(topic)?.is_successor(user) && !self.has_queued_leave(topic)? {
+        if self.groups.get_joined_group(topic)?.is_successor(user)
+            && !self.has_queued_leave(topic)?
+        {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.succeed(local, rng))?;
         }
         self.ratify_and_cut_off(topic, progress)?;
-        if self.get_joined_group(topic)?.has_exclusions_to_repeat(user) {
+        if self.groups.get_joined_group(topic)?.has_exclusions_to_repeat(user) {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.repeat_exclusions(local, rng))?;
             self.start_local_review(topic)?;
         }
         // Nobody outranks the creator, so it repeats its own removal.
         let unsaved_ids = self.unverified_imports.list_released_ids(topic)?;
-        if self.get_joined_group(topic)?.has_evaded_removal(user, &unsaved_ids) {
+        if self.groups.get_joined_group(topic)?.has_evaded_removal(user, &unsaved_ids) {
             self.rotate_before_membership_event(topic)?;
             self.author_events(topic, |group, local, rng| group.leave_unsynced(local, None, rng))?;
             self.track_leave(topic)?;
@@ -110,7 +112,7 @@ impl Transaction<'_> {
         progress: SyncProgress,
     ) -> Result<Vec<Decision>, Error> {
         let (group, distrusted) =
-            (self.get_joined_group(topic)?, self.list_rejected_changes(topic)?);
+            (self.groups.get_joined_group(topic)?, self.list_rejected_changes(topic)?);
         let user = self.get_user_id()?;
         let mut decisions = group.list_decisions(user, progress, &distrusted);
         if decisions.is_empty() {
@@ -155,7 +157,8 @@ impl Transaction<'_> {
                     .push((decision.user, self.get_exclusion_time(topic, decision.user)?));
             }
             let mut last_seen = self.list_covered_messages(topic, decision.user)?;
-            let users = self.get_joined_group(topic)?.list_dependent_users(decision, &distrusted);
+            let users =
+                self.groups.get_joined_group(topic)?.list_dependent_users(decision, &distrusted);
             for user in users.into_iter().take(MAX_MEMBERS) {
                 if last_seen.len() < MAX_LAST_SEEN_COUNT {
                     last_seen.extend(self.list_unmarked_messages(topic, user)?);
@@ -164,8 +167,8 @@ impl Transaction<'_> {
             decisions.push((decision.clone(), last_seen));
         }
         let unreadable_keys = self.list_unreadable_keys(topic)?;
-        let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
-        let logs = self.list_revoking_logs(users.into_iter())?;
+        let users = Vec::from_iter(self.groups.get_joined_group(topic)?.iter_granted_users());
+        let logs = self.user_logs.list_revoking_logs(self.get_user_id()?, users.into_iter())?;
         let query = "SELECT id, unix_seconds FROM revocation_times WHERE topic = ?";
         let revocation_times = self.gate.query_all(query, [topic.0], |row| {
             Ok((ExclusionId(row.get(0)?), u64::from_be_bytes(row.get(1)?)))
@@ -188,7 +191,7 @@ impl Transaction<'_> {
         topic: Topic,
         user: UserId,
     ) -> Result<Vec<LastSeen>, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let mut last_seen =
             group.limit_last_seen(self.list_last_seen(topic, |author| author.user == user)?);
         if let Some(epoch) = self.retention.find_last_missed_epoch(topic)? {
@@ -231,11 +234,11 @@ impl Transaction<'_> {
     fn list_unreadable_keys(&mut self, topic: Topic) -> Result<Vec<Envelope>, Error> {
         let mut key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
         key_ids.extend(self.gate.list_condition_kind_roots(topic, ConditionKind::SECRET)?);
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let first_epoch = group.find_first_epoch(self.get_user_id()?);
         for key_id in group.list_keys() {
             if group.get_epoch(key_id) >= first_epoch
-                && self.find_verified_secret(key_id)?.is_none()
+                && self.keyring.find_verified_secret(key_id)?.is_none()
                 && !self.gate.list_opaque(&key_id.key_prefix().0)?.is_empty()
             {
                 key_ids.push(key_id);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hoska_group::{DroppedUser, Group, LinkedDevice, Notice, Request, UserId, UserLog};
 use hoska_wire::{EventId, Topic};
 
-use crate::groups::blockers::DROPPED;
+use crate::keys::blockers::DROPPED;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 

@@ -3,7 +3,6 @@
 
 use hoska_base::Error;
 use hoska_base::model::{GroupId, UserId};
-use hoska_gate::Batch;
 use hoska_group::{Group, MembershipGap};
 use hoska_wire::{EventId, Topic};
 
@@ -21,7 +20,7 @@ impl Engine {
     /// Returns the group's `members_with_absence`. It needs an admin.
     pub fn list_absent_users(&mut self, group_id: GroupId) -> Result<Vec<UserId>, Error> {
         self.transact(|transaction| {
-            let group = transaction.get_joined_group(group_id)?;
+            let group = transaction.groups.get_joined_group(group_id)?;
             if !group.is_admin(transaction.get_user_id()?) {
                 return Err(Error::NotPermitted("only an admin can restore messages".into()));
             }
@@ -38,7 +37,7 @@ impl Engine {
     /// [`Self::readmit_users`] still can.
     pub fn dismiss_absence(&mut self, group_id: GroupId, user_id: UserId) -> Result<(), Error> {
         self.transact(|transaction| {
-            let group = transaction.get_joined_group(group_id)?;
+            let group = transaction.groups.get_joined_group(group_id)?;
             let gap = group.list_membership_gaps().iter().find(|gap| gap.user == user_id);
             let gap = gap.ok_or_else(|| Error::from_unknown_id("absent member", user_id))?;
             for key_id in list_missed_keys(transaction, group_id, gap)? {
@@ -48,12 +47,6 @@ impl Engine {
             Ok(())
         })
     }
-}
-
-/// Call it after each change of `group`.
-pub fn record_possible_gaps(batch: &Batch<'_>, group: &Group) -> Result<(), Error> {
-    let update = "UPDATE groups SET may_have_gaps = ?2 WHERE topic = ?1 AND may_have_gaps != ?2";
-    Ok(batch.execute(update, (group.id().0, group.may_have_membership_gaps())).map(drop)?)
 }
 
 /// Lists the members who have missed a message that this device has, by ID.
@@ -75,11 +68,11 @@ pub fn summarize_gaps(
     transaction: &mut Transaction<'_>,
     topic: Topic,
 ) -> Result<(u64, bool), Error> {
-    let query = "SELECT 1 FROM groups WHERE topic = ? AND may_have_gaps AND NOT is_closed";
-    if !transaction.gate.has_row(query, [topic.0])? {
+    if !transaction.groups.find_row(topic)?.is_some_and(|row| row.may_have_gaps && !row.is_closed) {
         return Ok((0, false));
     }
-    let (group, own_user) = (transaction.get_joined_group(topic)?, transaction.get_user_id()?);
+    let (group, own_user) =
+        (transaction.groups.get_joined_group(topic)?, transaction.get_user_id()?);
     let users = list_members_with_gaps(transaction, &group)?;
     let count = if group.is_admin(own_user) { users.len() as u64 } else { 0 };
     Ok((count, users.contains(&own_user)))

@@ -118,7 +118,7 @@ impl Transaction<'_> {
             .iter_contacts()
             .filter(|it| find_review(it).is_some_and(|review| review.was_eligible));
         let statuses = self.classify_users(Some(topic), eligible)?;
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let removed = admission.iter_contacts().filter(|contact| {
             let user = contact.log.user_id();
             statuses.get(&user) == Some(&InviteeStatus::Removed)
@@ -146,7 +146,7 @@ impl Transaction<'_> {
         if self.has_current_view(topic)? {
             return Ok(BTreeMap::new());
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let reviews = users.into_iter().map(|(user, was_eligible)| {
             (user, UserReview { removal_count: group.count_removals(user), was_eligible })
         });
@@ -167,7 +167,7 @@ impl Transaction<'_> {
         contacts: impl Iterator<Item = &'a Contact>,
     ) -> Result<BTreeMap<UserId, InviteeStatus>, Error> {
         let own_user = self.get_user_id()?;
-        let group = group_id.map(|group_id| self.get_joined_group(group_id)).transpose()?;
+        let group = group_id.map(|group_id| self.groups.get_joined_group(group_id)).transpose()?;
         let mut statuses = BTreeMap::new();
         let invitees =
             group_id.map(|it| self.collect_removed_invitees(it)).transpose()?.unwrap_or_default();
@@ -199,11 +199,11 @@ impl Transaction<'_> {
     ) -> Result<BTreeSet<UserId>, Error> {
         let (own_user, mut former_members) = (self.get_user_id()?, BTreeSet::new());
         // A removal also counts after this user has left that group.
-        for (topic, standing) in self.list_epoch_ranges()? {
+        for (topic, standing) in self.groups.list_epoch_ranges()? {
             if candidates.is_empty() {
                 break;
             }
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             if group.info().is_direct {
                 continue;
             }

@@ -78,7 +78,7 @@ impl Transaction<'_> {
     /// Brings the marks of the tracked authors up to date, with a feed entry for each change.
     pub fn update_late_marks(&mut self) -> Result<(), Error> {
         while let Some((topic, author)) = self.late_authors.pop_first() {
-            let Some(group) = self.find_group(topic)? else { continue };
+            let Some(group) = self.groups.find_group(topic)? else { continue };
             let mut uncovered = BTreeSet::new();
             for cutoff in group.find_cutoffs(author) {
                 uncovered.extend(self.list_uncovered(&group, author, &cutoff)?);

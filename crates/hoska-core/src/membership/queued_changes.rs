@@ -110,7 +110,7 @@ impl Engine {
         only_failed: bool,
     ) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             match transaction.cancel_queued_grants(group_id, user_id, only_failed)? {
                 true => Ok(()),
                 false => Err(Error::from_unknown_id("queued addition of user", user_id)),
@@ -151,7 +151,7 @@ impl Transaction<'_> {
                 QueuedChange::Grant { mut contacts, role }
                 | QueuedChange::Readmission { mut contacts, role } => {
                     if error.as_deref() == Some(RESTORED) {
-                        let group = self.get_joined_group(topic)?;
+                        let group = self.groups.get_joined_group(topic)?;
                         contacts.retain(|contact| {
                             let user = contact.log.user_id();
                             let member = group.get_current_view().find_member(user);
@@ -201,7 +201,7 @@ impl Transaction<'_> {
         user: UserId,
         heads: &[EventId],
     ) -> Result<bool, Error> {
-        Ok(self.get_joined_group(topic)?.has_exclusion_outside(user, Role::Member, heads))
+        Ok(self.groups.get_joined_group(topic)?.has_exclusion_outside(user, Role::Member, heads))
     }
 
     /// Counts the users in the group's additions and removals that a restore has failed.
@@ -220,7 +220,7 @@ impl Transaction<'_> {
         topic: Topic,
         user: UserId,
     ) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let view = group.get_current_view();
         let is_admin =
             view.find_member(self.get_user_id()?).is_some_and(|own| own.role == Role::Admin);
@@ -238,7 +238,7 @@ impl Transaction<'_> {
         let query = formatcp!("SELECT position FROM operations WHERE id = ? AND {IS_QUEUED}");
         let position: Option<i64> = self.gate.query_optional(query, [id.0], |row| row.get(0))?;
         let (own_user, mut users) = (self.get_user_id()?, Vec::new());
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let Some(position) = position else { return Ok(users) };
         let mut readers =
             BTreeSet::from_iter(group.get_current_view().members.iter().map(|it| it.user));
@@ -338,7 +338,7 @@ impl Transaction<'_> {
     /// Fails the queued grants of users who have been excluded since the call. Returns whether there
     /// were any.
     pub(crate) fn fail_excluded_grants(&mut self, topic: Topic) -> Result<bool, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         self.fail_queued_grants(topic, EXCLUDED_MEANWHILE, |grant| {
             group.has_exclusion_outside(grant.user, grant.role, grant.heads)
         })
@@ -347,7 +347,7 @@ impl Transaction<'_> {
     /// Makes the queued grants of `user` follow the group's current events. Call
     /// [`Self::fail_excluded_grants`] before authoring those that were requested earlier.
     pub(crate) fn rebase_queued_grants(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
-        let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
+        let heads = codec::encode(&self.groups.get_joined_group(topic)?.list_heads());
         for mut entry in self.list_queued_changes(topic)? {
             if let Some((contacts, _)) = entry.change.edit_grant()
                 && contacts.iter().any(|contact| contact.log.user_id() == user)
@@ -437,7 +437,7 @@ impl Transaction<'_> {
         }
         let Some(entry) = self.find_first_change(topic)? else { return Ok(None) };
         let QueueEntry { position, mut change, heads, .. } = entry;
-        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
         let was_excluded = group.has_exclusion_outside(own_user, Role::Member, &heads);
         let new_name = group.has_rename_outside(None, &heads).then(|| group.get_name().to_owned());
         drop(group);
@@ -483,7 +483,7 @@ impl Transaction<'_> {
         draft_position: i64,
         timing: Timing,
     ) -> Result<Vec<i64>, Error> {
-        let (group, mut positions) = (self.get_joined_group(topic)?, Vec::new());
+        let (group, mut positions) = (self.groups.get_joined_group(topic)?, Vec::new());
         let known_users = BTreeSet::from_iter(group.iter_granted_users());
         let are_new =
             |it: &Admission| it.list_users().iter().all(|user| !known_users.contains(user));
@@ -565,7 +565,7 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
     ) -> Result<Option<model::QueuedRename>, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         Ok(self.list_queued_changes(topic)?.into_iter().find_map(|entry| {
             let QueuedChange::Rename { name } = entry.change else { return None };
             let is_made =
@@ -736,7 +736,7 @@ impl Transaction<'_> {
         change: &QueuedChange,
         error: Option<&str>,
     ) -> Result<(), Error> {
-        let heads = codec::encode(&self.get_joined_group(topic)?.list_heads());
+        let heads = codec::encode(&self.groups.get_joined_group(topic)?.list_heads());
         let insert = formatcp!(
             "INSERT INTO queued_changes (topic, after_operation, change, heads, error, call_time)
              VALUES (?1, (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}),

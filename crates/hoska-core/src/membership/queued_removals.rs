@@ -33,7 +33,7 @@ impl Engine {
                 .execute("DELETE FROM restored_removals WHERE user = ?", [user_id.0])?;
             let (mut group_ids, mut granted_topics) = (Vec::new(), Vec::new());
             let mut known_groups = Vec::new();
-            for topic in transaction.list_live_groups()? {
+            for topic in transaction.groups.list_live_groups()? {
                 let is_granted = transaction.is_granted_in(topic, user_id)?;
                 known_groups.extend(is_granted.then_some(topic));
                 if is_accepted(transaction.remove_member(topic, user_id))? {
@@ -64,7 +64,7 @@ impl Engine {
     /// Lists the groups from which a sync has removed the user since [`Self::remove_user`].
     pub fn list_later_removals(&mut self, user_id: UserId) -> Result<Vec<GroupId>, Error> {
         self.transact(|transaction| {
-            for topic in transaction.list_live_groups()? {
+            for topic in transaction.groups.list_live_groups()? {
                 transaction.run_queued_removals(topic)?;
             }
             let query = "SELECT topic FROM queued_removals WHERE user = ? AND has_removed";
@@ -82,7 +82,7 @@ impl Transaction<'_> {
         if is_granted {
             return Ok(());
         }
-        if self.uses_relays()? && self.is_live_in(topic)? {
+        if self.uses_relays()? && self.groups.is_live_in(topic)? {
             let delete = "DELETE FROM queued_removals WHERE topic = ? AND user = ?";
             self.gate.execute(delete, (topic.0, user.0))?;
             let delete = "DELETE FROM restored_removals WHERE user = ?1
@@ -152,7 +152,7 @@ impl Transaction<'_> {
             {
                 let update = "UPDATE own_grants SET is_removed = 1 WHERE user = ? AND topic = ?";
                 self.gate.execute(update, (user.0, topic.0))?;
-                if self.is_live_in(topic)? {
+                if self.groups.is_live_in(topic)? {
                     self.memory.groups_with_work.insert(topic);
                     self.request_fresh_sync(topic);
                 }
@@ -184,7 +184,7 @@ impl Transaction<'_> {
         let query = "SELECT user, head FROM own_grants WHERE topic = ? AND is_removed";
         for (user, head) in self.gate.query_all(query, [topic.0], |row| row.try_into())? {
             let user = UserId(user);
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             let addition = group.get_current_view().find_member(user).map(|member| {
                 let contacts = vec![group.build_contact(&member.name, &member.log)];
                 QueuedChange::Grant { contacts, role: member.role }
@@ -206,7 +206,7 @@ impl Transaction<'_> {
 
     /// Call it when a demotion has only changed a queued grant. Another admin may have promoted `user`.
     pub(crate) fn queue_demotion(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
-        if self.uses_relays()? && self.is_live_in(topic)? {
+        if self.uses_relays()? && self.groups.is_live_in(topic)? {
             let insert = "INSERT OR IGNORE INTO queued_demotions VALUES (?, ?)";
             self.gate.execute(insert, (topic.0, user.0))?;
             self.request_fresh_sync(topic);
@@ -223,7 +223,7 @@ impl Transaction<'_> {
         let query = "SELECT user FROM queued_demotions WHERE topic = ?";
         for user in self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))? {
             // A queued promotion is the later call.
-            let is_demoted = self.get_joined_group(topic)?.is_admin(user)
+            let is_demoted = self.groups.get_joined_group(topic)?.is_admin(user)
                 && !self.has_queued_promotion(topic, user)?
                 && is_accepted(self.seal_demotion(topic, user))?;
             if is_demoted || is_current {
@@ -251,7 +251,7 @@ impl Transaction<'_> {
 
     /// Makes the queued removals of a group, if that is synced and has this device.
     pub(crate) fn run_queued_removals(&mut self, topic: Topic) -> Result<(), Error> {
-        if !self.has_queued_removals(topic)? || !self.is_live_in(topic)? {
+        if !self.has_queued_removals(topic)? || !self.groups.is_live_in(topic)? {
             return Ok(());
         }
         // An export seals the drafts, so it makes the removals that it can, and keeps the rows.
@@ -259,7 +259,7 @@ impl Transaction<'_> {
         let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done
                      AND user NOT IN (SELECT user FROM restored_removals)";
         let mut users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
-        let (group, own_user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
         users.retain(|&user| can_remove_in_batch(&group, own_user, user));
         drop(group);
         for users in users.chunks(MAX_BATCH_USER_COUNT) {
@@ -329,7 +329,7 @@ impl Transaction<'_> {
 
     fn queue_removal(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         self.insert_queued_removal(topic, user)?;
-        if topic == self.memory.get_inbox() || self.is_live_in(topic)? {
+        if topic == self.memory.get_inbox() || self.groups.is_live_in(topic)? {
             self.request_fresh_sync(topic);
         }
         Ok(())
@@ -338,7 +338,7 @@ impl Transaction<'_> {
     fn insert_queued_removal(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         let insert = "INSERT OR IGNORE INTO queued_removals VALUES (?, ?, 0, 0)";
         self.gate.execute(insert, (topic.0, user.0))?;
-        if self.is_live_in(topic)? {
+        if self.groups.is_live_in(topic)? {
             self.memory.groups_with_work.insert(topic);
         }
         Ok(())
@@ -346,9 +346,11 @@ impl Transaction<'_> {
 
     /// Lists the groups that have this device, or may admit it.
     fn list_followed_groups(&self) -> Result<Vec<Topic>, Error> {
-        let query = "SELECT topic FROM groups WHERE last_epoch IS NULL OR is_pending
-                     UNION SELECT topic FROM invitations";
-        Ok(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?)
+        let mut topics = self.groups.list_topics(|row| row.is_live() || row.is_pending)?;
+        topics.extend(self.invitations.list_topics()?);
+        topics.sort_unstable();
+        topics.dedup();
+        Ok(topics)
     }
 
     /// Returns false if the group lacks one of `users`, or if this user may not remove it. Their queued

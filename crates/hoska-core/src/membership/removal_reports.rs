@@ -24,7 +24,7 @@ impl Transaction<'_> {
         mut report: RemovalReport,
     ) -> Result<(), Error> {
         report.grants.truncate(RemovalReport::MAX_GRANT_COUNT);
-        let is_live = self.find_group(report.group)?.is_some_and(|group| {
+        let is_live = self.groups.find_group(report.group)?.is_some_and(|group| {
             group.get_current_view().iter_roster().any(|entry| entry.keys == sender)
         });
         let (device, change_count) = (sender.derive_id(), report.change_count.to_be_bytes());
@@ -52,7 +52,7 @@ impl Transaction<'_> {
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
         let own = self.get_author().filter(|_| !rows.is_empty() && !self.memory.is_revoked());
         let Some(own) = own else { return Ok(None) };
-        let Some(group) = self.find_group(topic)? else { return Ok(None) };
+        let Some(group) = self.groups.find_group(topic)? else { return Ok(None) };
         let (view, mut latest, mut remover) = (group.get_current_view(), None, None);
         for (device, bytes) in rows {
             let report: RemovalReport = decode(&bytes)?;

@@ -4,7 +4,7 @@
 use hoska_base::Error;
 use hoska_gate::Batch;
 use hoska_group::Group;
-use hoska_wire::{EventId, Topic};
+use hoska_wire::EventId;
 
 /// Call it after each change of `group`.
 pub fn record_creator_removals(batch: &Batch<'_>, group: &Group) -> Result<(), Error> {
@@ -12,9 +12,7 @@ pub fn record_creator_removals(batch: &Batch<'_>, group: &Group) -> Result<(), E
         let insert = "INSERT OR IGNORE INTO creator_removals VALUES (?, ?)";
         batch.execute(insert, (group.id().0, id.0))?;
     }
-    let update =
-        "UPDATE groups SET may_be_reverted = ?2 WHERE topic = ?1 AND may_be_reverted != ?2";
-    Ok(batch.execute(update, (group.id().0, group.may_have_reverted_removals())).map(drop)?)
+    Ok(())
 }
 
 /// Lists the removals in spite of which the creator is a member, although nobody has added it.
@@ -25,9 +23,4 @@ pub fn list_reverted_removals(batch: &Batch<'_>, group: &Group) -> Result<Vec<Ev
     let query = "SELECT id FROM creator_removals WHERE topic = ?";
     let ids = batch.query_all(query, [group.id().0], |row| row.get(0).map(EventId))?;
     Ok(group.list_reverted_removals(&ids))
-}
-
-/// Returns false if [`list_reverted_removals`] was empty after the group's last change.
-pub fn may_be_reverted(batch: &Batch<'_>, topic: Topic) -> Result<bool, Error> {
-    Ok(batch.has_row("SELECT 1 FROM groups WHERE topic = ? AND may_be_reverted", [topic.0])?)
 }

@@ -43,7 +43,7 @@ impl Transaction<'_> {
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
         self.memory.history_deadlines.remove(&topic);
         // It counts as unsaved until a sync, because newer members may need a merging key to open it.
-        self.require_rotation(topic)?;
+        self.groups.require_rotation(topic)?;
         self.memory.groups_with_work.insert(topic);
         if !is_deferred {
             self.request_fresh_sync(topic);
@@ -55,7 +55,7 @@ impl Transaction<'_> {
     pub(crate) fn resume_local_review(&mut self, topic: Topic) -> Result<(), Error> {
         let update = "UPDATE reviews SET is_due = 1 WHERE topic = ? AND is_local AND NOT is_due";
         if self.gate.execute(update, [topic.0])? > 0 {
-            self.require_rotation(topic)?;
+            self.groups.require_rotation(topic)?;
             self.request_fresh_sync(topic);
         }
         Ok(())
@@ -99,7 +99,7 @@ impl Transaction<'_> {
         let attempt_count =
             self.gate.query_optional(query, [topic.0], |row| row.get::<_, u32>(0))?;
         let Some(attempt_count) = attempt_count else { return Ok(()) };
-        if !self.is_live_in(topic)? {
+        if !self.groups.is_live_in(topic)? {
             return self.end_review(topic);
         }
         let progress = self.memory.get_sync_progress(topic);
@@ -135,10 +135,10 @@ impl Transaction<'_> {
             Err(error) if error.is_refused_by_rules() => return self.end_review(topic),
             result => result?,
         }
-        if !self.is_live_in(topic)? {
+        if !self.groups.is_live_in(topic)? {
             return self.end_review(topic);
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         // On relays, other members tell a dropped user only when it asks for a key.
         let is_sender = progress == SyncProgress::FilesOnly || group.is_admin(self.get_user_id()?);
         self.notify_dropped_users(&group, is_sender)?;
@@ -177,7 +177,7 @@ impl Transaction<'_> {
     pub fn cut_off_before_import(&mut self) -> Result<(), Error> {
         let query = "SELECT topic FROM reviews WHERE is_local";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            if self.is_live_in(topic)? && !self.delegate_log_delivery(topic)? {
+            if self.groups.is_live_in(topic)? && !self.delegate_log_delivery(topic)? {
                 match self.decide_exclusions(topic, SyncProgress::FilesOnly) {
                     Err(error) if error.is_refused_by_rules() => {}
                     result => result?,
@@ -206,12 +206,15 @@ impl Transaction<'_> {
             self.gate.execute(insert, (topic.0, event.id().0))?;
         }
         let is_imported = self.unverified_imports.is_unverified_import(event.id())?;
-        let other_log =
-            if author.user == own.user { None } else { self.find_revoking_log(author.user)? };
+        let other_log = if author.user == own.user {
+            None
+        } else {
+            self.user_logs.find_revoking_log(author.user)?
+        };
         if !is_imported && other_log.as_ref().is_none_or(|log| log.is_live(author.device)) {
             return Ok(());
         }
-        if self.is_live_in(topic)? && self.is_excluded(topic, author)? {
+        if self.groups.is_live_in(topic)? && self.is_excluded(topic, author)? {
             let insert = "INSERT OR IGNORE INTO distrusted_changes VALUES (?, ?, ?)";
             self.gate.execute(insert, (topic.0, event.id().0, is_imported))?;
         }
@@ -252,7 +255,7 @@ impl Transaction<'_> {
     /// Returns true if a ratification waits for lookups. It gives the users whom it readmits a key, and
     /// the group can lack their revocations.
     fn look_up_dropped_users(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (group, mut is_waiting) = (self.get_joined_group(topic)?, false);
+        let (group, mut is_waiting) = (self.groups.get_joined_group(topic)?, false);
         if group.list_decisions(self.get_user_id()?, SyncProgress::Control, &[]).is_empty() {
             return Ok(false);
         }
@@ -281,8 +284,8 @@ impl Transaction<'_> {
 
     /// Returns true unless `author` is live with every log that this device knows.
     pub fn is_excluded(&mut self, topic: Topic, author: Author) -> Result<bool, Error> {
-        let group = self.get_joined_group(topic)?;
-        Ok(match self.find_known_log(author.user)? {
+        let group = self.groups.get_joined_group(topic)?;
+        Ok(match self.user_logs.find_known_log(self.memory.contact.as_deref(), author.user)? {
             Some(log) => !group.is_live_with_log(author, &log),
             None => !group.is_live(author),
         })
@@ -294,7 +297,7 @@ impl Transaction<'_> {
         if !self.memory.merge_schedule.is_first_wait(topic) {
             return Ok(false);
         }
-        let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (group, user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
         Ok(self.memory.find_live_key(topic).is_some()
             && group.has_unmerged_changes()
             && group.list_decisions(user, SyncProgress::Control, &[]).is_empty()

@@ -25,7 +25,7 @@ impl Engine {
         user_ids: &[UserId],
     ) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             transaction.repeat_grant_lookups(group_id)?;
             for &user in user_ids {
                 transaction.finish_grant_lookup(group_id, user)?;
@@ -93,8 +93,7 @@ impl Transaction<'_> {
                 )?,
             };
         }
-        let query = "SELECT topic FROM groups WHERE is_pending";
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+        for topic in self.groups.list_topics(|row| row.is_pending)? {
             self.delegate_log_delivery(topic)?;
         }
         self.load_blocked_groups()
@@ -141,7 +140,7 @@ impl Transaction<'_> {
     }
 
     fn block_if_member(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
-        let is_member = match self.find_group(topic) {
+        let is_member = match self.groups.find_group(topic) {
             // The store must open, so that it can fetch that event again.
             Err(Error::DamagedEvent(_)) => true,
             group => {
@@ -181,14 +180,15 @@ impl Transaction<'_> {
 
     /// A revoked device gets no invitation, so it does not learn the ID of a group that is new to it.
     fn finish_grant(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         self.release_sibling_entry(&group, user)?;
         let mut log = group.get_user_log(user);
-        if let (Some(log), Some(known)) = (&mut log, self.find_known_log(user)?)
+        if let (Some(log), Some(known)) =
+            (&mut log, self.user_logs.find_known_log(self.memory.contact.as_deref(), user)?)
             && log.lacks_entries_of(&known)
         {
             *log = log.to_union(&known);
-            self.require_rotation(topic)?;
+            self.groups.require_rotation(topic)?;
             self.memory.groups_with_work.insert(topic);
         }
         let invitations = self.gate.query_all(
@@ -198,7 +198,7 @@ impl Transaction<'_> {
         )?;
         for (id, device) in invitations {
             if let Some(log) = log.as_ref().filter(|log| log.is_live(device))
-                && !self.is_revoked(log, device)?
+                && !self.user_logs.is_revoked(log, device)?
                 && !group.is_invited_by_key(Author { user, device })
                 && let Some(invitation) = self.records.find_envelope(id)?
             {

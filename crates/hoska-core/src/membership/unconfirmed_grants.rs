@@ -47,7 +47,7 @@ impl Transaction<'_> {
         let ids = self
             .gate
             .query_all(query, (topic.0, AWAITS_RECEIPTS), |row| row.get(0).map(EventId))?;
-        Ok(!ids.is_empty() && self.get_joined_group(topic)?.has_uninvited_devices_of(&ids))
+        Ok(!ids.is_empty() && self.groups.get_joined_group(topic)?.has_uninvited_devices_of(&ids))
     }
 
     /// Ends the wait for the grants that the notice `envelope` of `group` confirms.
@@ -82,7 +82,7 @@ impl Transaction<'_> {
         self.gate.execute(update, [elapsed_ms])?;
         let query = "SELECT DISTINCT topic FROM unconfirmed_grants WHERE delay_ms = 0";
         for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            if !self.is_live_in(topic)? {
+            if !self.groups.is_live_in(topic)? {
                 let delete = "DELETE FROM unconfirmed_grants WHERE topic = ? AND stage != ?";
                 self.gate.execute(delete, (topic.0, AWAITS_RECEIPTS))?;
                 continue;
@@ -120,7 +120,7 @@ impl Transaction<'_> {
         for id in self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)? {
             let query = "SELECT DISTINCT user FROM withheld_invitations WHERE topic = ?";
             let users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             if group.is_authored_by(id, self.memory.secrets.id())
                 && group.list_invitees(id).iter().any(|entry| users.contains(&entry.author.user))
             {
@@ -133,20 +133,22 @@ impl Transaction<'_> {
     /// Lists the groups for which [`Self::invite_unconfirmed_users`] or
     /// [`Self::announce_unchecked_grants`] has work.
     pub(crate) fn list_groups_with_due_invitations(&self) -> Result<Vec<Topic>, Error> {
-        let query = "SELECT DISTINCT topic FROM unconfirmed_grants JOIN groups USING (topic)
-                     WHERE delay_ms IS NULL AND last_epoch IS NULL
+        let query = "SELECT DISTINCT topic FROM unconfirmed_grants
+                     WHERE delay_ms IS NULL
                      AND (stage = ? OR topic IN (SELECT topic FROM withheld_invitations))";
-        Ok(self.gate.query_all(query, [AWAITS_TURN], |row| row.get(0).map(Topic))?)
+        self.groups.filter_live_groups(
+            self.gate.query_all(query, [AWAITS_TURN], |row| row.get(0).map(Topic))?,
+        )
     }
 
     /// Takes this device's turn, unless the group is not synced and a confirmation may be saved.
     pub(crate) fn invite_unconfirmed_users(&mut self, topic: Topic) -> Result<(), Error> {
         for id in self.list_unconfirmed_grants(topic, AWAITS_TURN, None)? {
-            if !self.memory.is_synced(topic) || !self.is_live_in(topic)? {
+            if !self.memory.is_synced(topic) || !self.groups.is_live_in(topic)? {
                 break;
             }
             // The author can be lost between the uploads of its grant and of the key after it.
-            if self.get_joined_group(topic)?.find_first_key_after(id).is_none() {
+            if self.groups.get_joined_group(topic)?.find_first_key_after(id).is_none() {
                 match self.check_not_blocked(topic).and_then(|()| self.rotate_key(topic, None)) {
                     Err(error) if error.is_refused_by_rules() => continue,
                     result => result?,
@@ -159,7 +161,7 @@ impl Transaction<'_> {
 
     /// Everything but the recovery entries waits for a lookup, so a revoked device learns no group.
     fn repeat_invitations(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let Some(key) = group.find_first_key_after(id) else {
             return self.delete_unconfirmed_grant(topic, id);
         };
@@ -191,7 +193,7 @@ impl Transaction<'_> {
     /// Gives each grant whose author has timed out the delay of this device's turn.
     fn schedule_turns(&mut self, topic: Topic) -> Result<(), Error> {
         let (group, own) =
-            (self.get_joined_group(topic)?, self.get_signer()?.as_local().to_author());
+            (self.groups.get_joined_group(topic)?, self.get_signer()?.as_local().to_author());
         self.read_stored_confirmations(&group)?;
         for id in self.list_unconfirmed_grants(topic, AWAITS_AUTHOR, Some(0))? {
             // A device that has joined later takes no turn: earlier releases have confirmed no grant.
@@ -218,7 +220,7 @@ impl Transaction<'_> {
     fn send_confirmation(&mut self, topic: Topic) -> Result<(), Error> {
         let mut ids = self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)?;
         ids.iter().try_for_each(|&id| self.delete_unconfirmed_grant(topic, id))?;
-        let Some(group) = self.find_group(topic)? else { return Ok(()) };
+        let Some(group) = self.groups.find_group(topic)? else { return Ok(()) };
         let Some(inbox) = group.derive_inbox() else { return Ok(()) };
         ids.retain(|&id| !group.list_invitees(id).is_empty());
         for ids in ids.chunks(MAX_GRANTS_PER_CONFIRMATION) {

@@ -33,7 +33,7 @@ impl Transaction<'_> {
         }
         self.gate.execute("DELETE FROM unsynced_leaves WHERE topic = ?", [topic.0])?;
         self.memory.changes.has_new_interests = true;
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let views = self.list_head_key_views(&group)?;
         for entry in group.get_current_view().iter_roster() {
             let missing = views.iter().filter(|key| key.view.find_index(entry.author).is_none());

@@ -47,7 +47,7 @@ impl Transaction<'_> {
 
     /// Call it at a removal of this user. Relays may have had the released events before that removal.
     pub fn forget_released_events(&mut self, topic: Topic) -> Result<(), Error> {
-        let Some(group) = self.find_group(topic)? else { return Ok(()) };
+        let Some(group) = self.groups.find_group(topic)? else { return Ok(()) };
         for id in self
             .unverified_imports
             .list_released_ids(topic)?

@@ -52,7 +52,7 @@ impl Transaction<'_> {
         topic: Topic,
         id: EventId,
     ) -> Result<(), Error> {
-        match (self.find_group(topic)?, self.find_message(topic, id)?) {
+        match (self.groups.find_group(topic)?, self.find_message(topic, id)?) {
             (Some(group), Some(message)) => {
                 self.update_acknowledgments(&group, message.author, &message.envelope)
             }
@@ -129,7 +129,7 @@ impl Transaction<'_> {
         key_id: EventId,
         device: DeviceId,
     ) -> Result<Vec<UserId>, Error> {
-        let group = self.find_group(topic)?.filter(|group| group.contains(key_id));
+        let group = self.groups.find_group(topic)?.filter(|group| group.contains(key_id));
         let Some(group) = group else { return Ok(Vec::new()) };
         Ok(match self.get_key_access(topic, key_id)? {
             KeyAccess::Readable(key) => group.list_device_owners(&key.view, device),

@@ -32,7 +32,7 @@ impl Transaction<'_> {
         }
         self.chains.add_gap(topic, author, previous)?;
         // A joiner's first message of each author links to one that it may not read.
-        if !is_in_batch && self.has_secret_for(previous.1)? {
+        if !is_in_batch && self.keyring.has_secret_for(previous.1)? {
             self.gate.request(previous.1, topic, GAP_REQUEST_DELAY)?;
         }
         Ok(())
@@ -60,7 +60,7 @@ impl Transaction<'_> {
         for author in self.chains.list_authors(topic)?.into_iter().filter(is_target) {
             let ChainEnds { mut tips, gaps } = self.chains.get_ends(topic, author)?.clone();
             for gap in gaps {
-                if self.has_secret_for(gap.1)? {
+                if self.keyring.has_secret_for(gap.1)? {
                     tips.insert(gap);
                 }
             }

@@ -30,7 +30,7 @@ impl Engine {
     /// Lists a group's compositions that are not empty, oldest first.
     pub fn list_compositions(&mut self, group_id: GroupId) -> Result<Vec<Composition>, Error> {
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             let ids = list_composition_ids(&transaction.gate, group_id)?.into_iter();
             ids.map(|id| {
                 let address = CompositionAddress { group_id, composition_id: Some(id) };
@@ -244,7 +244,7 @@ fn load_record(
     transaction: &mut Transaction,
     address: CompositionAddress,
 ) -> Result<CompositionRecord, Error> {
-    transaction.get_joined_group(address.group_id)?;
+    transaction.groups.get_joined_group(address.group_id)?;
     CompositionRecord::load(&transaction.gate, address)
 }
 
@@ -348,7 +348,7 @@ fn send_record(
 
 /// Lists the other users who are members of the group or have a queued addition.
 fn list_readers(transaction: &mut Transaction, topic: Topic) -> Result<BTreeSet<UserId>, Error> {
-    let group = transaction.get_joined_group(topic)?;
+    let group = transaction.groups.get_joined_group(topic)?;
     let mut users = BTreeSet::from_iter(group.get_current_view().members.iter().map(|it| it.user));
     let changes = transaction.describe_queued_changes(topic)?;
     users.extend(changes.iter().filter(|it| it.error.is_none()).map(|it| it.user_id));
@@ -370,7 +370,8 @@ fn check_not_added(
     topic: Topic,
     users: &[UserId],
 ) -> Result<(), Error> {
-    let (own_user, group) = (transaction.get_user_id()?, transaction.get_joined_group(topic)?);
+    let (own_user, group) =
+        (transaction.get_user_id()?, transaction.groups.get_joined_group(topic)?);
     let view = group.get_current_view();
     let mut others = users.iter().filter(|&&user| user != own_user);
     match others.find_map(|&user| view.find_member(user)) {

@@ -34,9 +34,9 @@ impl Engine {
         };
         let existing = self.transact(|transaction| {
             let Some(topic) = transaction.find_direct_group(peer)? else { return Ok(None) };
-            let stored = transaction.get_joined_group(topic)?;
+            let stored = transaction.groups.get_joined_group(topic)?;
             let lacks_entries = logs.iter().any(|log| stored.lacks_log_entries(log));
-            Ok(Some((topic, lacks_entries && transaction.is_live_in(topic)?)))
+            Ok(Some((topic, lacks_entries && transaction.groups.is_live_in(topic)?)))
         })?;
         if let Some((group_id, true)) = existing {
             let mut update = Admission::parse(&group.contacts)?;
@@ -53,7 +53,7 @@ impl Transaction<'_> {
         &mut self,
         topic: Topic,
     ) -> Result<Option<&'static str>, Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let is_peer_missing = group.info().is_direct
             && group.get_current_view().members.len() + group.list_dropped_users().len() < 2;
         Ok(is_peer_missing
@@ -69,7 +69,8 @@ impl Transaction<'_> {
         if first == second {
             return Ok(true);
         }
-        let (first, second) = (self.get_joined_group(first)?, self.get_joined_group(second)?);
+        let (first, second) =
+            (self.groups.get_joined_group(first)?, self.groups.get_joined_group(second)?);
         let view = first.get_current_view();
         Ok(first.info().is_direct
             && second.info().is_direct
@@ -84,12 +85,10 @@ impl Transaction<'_> {
         key_count: usize,
     ) -> Result<Vec<Topic>, Error> {
         let mut candidates = Vec::new();
-        if key_count == 0 {
+        if key_count == 0 || !self.groups.find_row(topic)?.is_some_and(|row| row.is_direct) {
             return Ok(candidates);
         }
-        let query = "SELECT other.topic FROM groups AS own CROSS JOIN groups AS other
-                     WHERE own.topic = ?1 AND own.is_direct AND other.is_direct AND other.topic != ?1";
-        for other in self.gate.query_all(query, [topic.0], |row| row.get(0).map(Topic))? {
+        for other in self.groups.list_topics(|row| row.is_direct && row.topic != topic)? {
             if key_count < KEY_LOOKUPS_PER_GROUP_LOAD || self.is_same_conversation(other, topic)? {
                 candidates.push(other);
             }
@@ -126,8 +125,8 @@ impl Transaction<'_> {
             if let Some(id) = self.find_keyed_operation(other, key)?
                 && self.find_keyed_operation(topic, key)?.is_none()
                 && self.is_same_conversation(other, topic)?
-                && (self.get_joined_group(other)?.info().predecessor
-                    == self.get_joined_group(topic)?.info().predecessor
+                && (self.groups.get_joined_group(other)?.info().predecessor
+                    == self.groups.get_joined_group(topic)?.info().predecessor
                     || is_equal(self, other, id)?)
             {
                 return Ok(Some(other));
@@ -167,10 +166,11 @@ impl Transaction<'_> {
         if peer == self.get_user_id()? {
             return Ok(None);
         }
-        let query = "SELECT topic FROM groups WHERE is_direct AND (last_epoch IS NULL OR is_pending) ORDER BY topic";
         let (mut topics, mut predecessors) = (Vec::new(), Vec::new());
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
-            let group = self.get_joined_group(topic)?;
+        for topic in
+            self.groups.list_topics(|row| row.is_direct && (row.is_live() || row.is_pending))?
+        {
+            let group = self.groups.get_joined_group(topic)?;
             if group.get_current_view().find_member(peer).is_some()
                 && !self.has_queued_leave(topic)?
             {

@@ -144,7 +144,7 @@ impl Transaction<'_> {
         topic: Topic,
         id: Option<EventId>,
     ) -> Result<Option<Position>, Error> {
-        self.get_joined_group(topic)?;
+        self.groups.get_joined_group(topic)?;
         let Some(id) = id else { return Ok(None) };
         let StoredMessage { envelope, body, .. } = self.get_stored_message(topic, id)?;
         Ok(Some(Position { epoch: envelope.header().epoch, counter: body.counter, id }))
@@ -192,7 +192,7 @@ impl Transaction<'_> {
         topic: Topic,
         id: EventId,
     ) -> Result<StoredMessage, Error> {
-        self.get_joined_group(topic)?;
+        self.groups.get_joined_group(topic)?;
         let message = self
             .find_message(topic, id)?
             .filter(|found| found.envelope.header().class != Class::Bulk);
@@ -229,7 +229,7 @@ impl Transaction<'_> {
         let follows_gap = match body.previous {
             Some(previous) => {
                 !matches!(self.gate.get_state(previous)?, Some(State::Settled(_)))
-                    && self.has_secret_for(previous)?
+                    && self.keyring.has_secret_for(previous)?
             }
             None => false,
         };

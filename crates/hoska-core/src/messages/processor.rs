@@ -64,7 +64,7 @@ impl Transaction<'_> {
     /// Requests the threads above the opaque messages that an earlier version has stored.
     pub fn request_migrated_threads(&mut self) -> Result<(), Error> {
         let mut prefixes = Vec::new();
-        for topic in self.list_live_groups()? {
+        for topic in self.groups.list_live_groups()? {
             prefixes.extend(self.buckets.list_unapplied_prefixes(topic)?);
         }
         for prefix in prefixes {
@@ -118,7 +118,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         let (Some(group), Some(author)) =
-            (self.find_group(envelope.topic())?, key.view.get_author(message.author_index))
+            (self.groups.find_group(envelope.topic())?, key.view.get_author(message.author_index))
         else {
             return Ok(self.gate.reject(ready, &Rejection::NotLive.to_string())?);
         };

@@ -24,13 +24,12 @@ impl Transaction<'_> {
 
     /// Returns whether `message` is another user's and has not been marked as read.
     pub fn is_incoming_and_unmarked(&self, message: &StoredMessage) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM groups WHERE topic = ?1 AND (read_sequence >= ?3 OR ?3 >=
-                     (SELECT first_sequence FROM read_ranges WHERE topic = ?1 AND epoch = ?2
-                     AND last_sequence >= ?3 ORDER BY last_sequence LIMIT 1))";
-        let header = message.envelope.header();
-        let parameters = (message.envelope.topic().0, header.epoch, message.sequence);
+        let (topic, epoch) = (message.envelope.topic(), message.envelope.header().epoch);
+        let query = "SELECT 1 WHERE ?3 >= (SELECT first_sequence FROM read_ranges
+                     WHERE topic = ?1 AND epoch = ?2 AND last_sequence >= ?3 ORDER BY last_sequence LIMIT 1)";
         Ok(message.author.author.user != self.get_user_id()?
-            && !self.gate.has_row(query, parameters)?)
+            && self.groups.find_row(topic)?.is_none_or(|row| row.read_sequence < message.sequence)
+            && !self.gate.has_row(query, (topic.0, epoch, message.sequence))?)
     }
 
     pub fn mark_message_read(&mut self, message: &StoredMessage) -> Result<(), Error> {
@@ -63,10 +62,7 @@ impl Transaction<'_> {
 
     /// Marks all messages as read. `last_sequence` is that of the group's latest event.
     pub fn mark_group_read(&mut self, topic: Topic, last_sequence: Sequence) -> Result<(), Error> {
-        self.gate.execute(
-            "UPDATE groups SET read_sequence = ?2 WHERE topic = ?1 AND read_sequence < ?2",
-            (topic.0, last_sequence),
-        )?;
+        self.groups.advance_read_sequence(topic, last_sequence)?;
         self.buckets.clear_unread_counts(topic)?;
         self.gate.execute("DELETE FROM read_ranges WHERE topic = ?", [topic.0])?;
         Ok(())
@@ -97,12 +93,9 @@ impl Transaction<'_> {
     /// Counts the unread messages again. An upgrade changes which content types are known, and a
     /// version 1 store has counted unknown types and, in some epochs, read messages.
     pub fn recount_unread_messages(&mut self) -> Result<(), Error> {
-        let query = "SELECT topic, read_sequence FROM groups";
-        for (topic, read_sequence) in
-            self.gate.query_all(query, [], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
-        {
-            for epoch in self.buckets.list_epochs_after(topic, read_sequence)? {
-                self.recount_epoch(topic, epoch)?;
+        for row in self.groups.list_rows()? {
+            for epoch in self.buckets.list_epochs_after(row.topic, row.read_sequence)? {
+                self.recount_epoch(row.topic, epoch)?;
             }
         }
         Ok(())

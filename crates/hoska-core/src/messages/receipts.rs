@@ -23,7 +23,7 @@ impl Engine {
                 return Err(Error::from_argument("event_id", reason));
             }
             let acknowledged_by = transaction.list_acknowledging_users(event_id)?;
-            let group = transaction.get_joined_group(group_id)?;
+            let group = transaction.groups.get_joined_group(group_id)?;
             let members = message.key.view.view.members.iter();
             let recipients = members.filter(|member| member.user != message.author.author.user);
             Ok(Vec::from_iter(recipients.map(|member| Recipient {
@@ -38,10 +38,12 @@ impl Engine {
 
 impl Transaction<'_> {
     pub(crate) fn expects_acknowledgments(&self, message: &StoredMessage) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM groups WHERE topic = ? AND is_direct";
         Ok(Some(message.author.author) == self.get_author()
             && (message.envelope.header().class == Class::Urgent
-                || self.gate.has_row(query, [message.envelope.topic().0])?))
+                || self
+                    .groups
+                    .find_row(message.envelope.topic())?
+                    .is_some_and(|row| row.is_direct)))
     }
 
     /// A restored device can receive a message of its own for which it has no operation.

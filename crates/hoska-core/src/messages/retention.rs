@@ -22,7 +22,7 @@ impl Transaction<'_> {
             }
             key_prefixes.insert(id.key_prefix());
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         for key_id in group.list_keys() {
             if key_prefixes.contains(&key_id.key_prefix())
                 && let Some(epoch) = group.get_epoch(key_id)
@@ -41,7 +41,7 @@ impl Transaction<'_> {
         if rows.is_empty() {
             return Ok(0);
         }
-        let (group, user) = (self.get_joined_group(topic)?, self.get_user_id()?);
+        let (group, user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
         let mut counts = BTreeMap::from_iter(rows);
         let mut entitlements = BTreeMap::<Epoch, BTreeMap<_, bool>>::new();
         for key_id in group.list_keys() {

@@ -23,6 +23,13 @@ pub struct StoredMessage {
 }
 
 impl Transaction<'_> {
+    /// Returns what this device's user can do with the messages under `key_id`.
+    pub fn get_key_access(&mut self, topic: Topic, key_id: EventId) -> Result<KeyAccess, Error> {
+        let (own_user, has_changed) =
+            (self.get_author().map(|own| own.user), self.changed_groups.contains(&topic));
+        self.keyring.get_access(&mut self.groups, own_user, (topic, key_id), has_changed)
+    }
+
     /// Returns the event `id` if it is an applied message or chunk of the group `topic`, and
     /// the user has not deleted it.
     pub fn find_message(

@@ -24,7 +24,7 @@ impl Engine {
     ) -> Result<UrgentMessages, Error> {
         check_limit(limit)?;
         self.transact(|transaction| {
-            group_id.map(|topic| transaction.get_joined_group(topic)).transpose()?;
+            group_id.map(|topic| transaction.groups.get_joined_group(topic)).transpose()?;
             let marks = transaction.gate.query_all(
                 formatcp!(
                     "SELECT topic, id FROM {SHOWN_MARKS} AND topic = ifnull(?, topic)

@@ -22,7 +22,7 @@ pub(crate) fn report_outbox_blocker(
     {
         return Ok(Some(blocker));
     }
-    let group = transaction.get_joined_group(topic)?;
+    let group = transaction.groups.get_joined_group(topic)?;
     Ok(Some(if transaction.holds_drafts(&group)? {
         describe_hold(&group, blocker)
     } else {

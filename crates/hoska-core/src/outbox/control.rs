@@ -22,7 +22,7 @@ impl Transaction<'_> {
         topic: Topic,
         author: impl FnOnce(&Group, LocalDevice, &mut StdRng) -> Result<Authored, AuthorError>,
     ) -> Result<(), Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let local = signer.as_local().with_deferral(self.defers_invitations(topic)?);
         let authored = author(&group, local, &mut self.memory.environment.rng)?;
         // Without this reference, the group changes in place instead of being copied.
@@ -45,15 +45,16 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let Authored { group: topic, events, secrets, invitations } = authored;
         self.check_freshness(topic)?;
-        let previous_view = self.find_group(topic)?.map(|group| group.get_current_view().clone());
+        let previous_view =
+            self.groups.find_group(topic)?.map(|group| group.get_current_view().clone());
         let has_membership_event = events.iter().any(|event| event.header().key_id().is_some());
-        let group = self.find_group(topic)?.filter(|_| has_membership_event);
+        let group = self.groups.find_group(topic)?.filter(|_| has_membership_event);
         let mut restored =
             group.map(|group| group.list_membership_gaps().to_vec()).unwrap_or_default();
         // With all keys known first, a create event applies without waiting for its successor.
         for (key_id, secret) in &secrets {
-            self.add_verified_secret(*key_id, secret)?;
-            self.memory.revocation_order.record_own_key(topic, *key_id);
+            self.keyring.add_verified_secret(&mut self.gate, *key_id, secret)?;
+            self.user_logs.record_own_key(topic, *key_id);
             match self.memory.is_connected() && !needs_sync {
                 true => self
                     .memory
@@ -81,7 +82,7 @@ impl Transaction<'_> {
         let (Some(previous_view), Some(own)) = (previous_view, self.get_author()) else {
             return Ok(());
         };
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         self.track_additions(&group, &event_ids, &previous_view)?;
         restored.retain(|membership_gap| {
             !group.list_membership_gaps().iter().any(|it| it.user == membership_gap.user)
@@ -119,7 +120,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         let user = self.get_user_id()?;
-        if self.is_live_in(topic)?
+        if self.groups.is_live_in(topic)?
             && let Err(blocker) =
                 self.find_sealing_blocker(topic, Subject::Secrets(user), Timing::Immediate)?
         {
@@ -130,7 +131,7 @@ impl Transaction<'_> {
         }
         let delete = "DELETE FROM queued_keyrings WHERE topic = ? RETURNING device";
         for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             self.share_keys(&group, Author { user, device }, &group.list_keys())?;
             self.update_invitee_inboxes(topic)?;
         }
@@ -154,7 +155,8 @@ impl Transaction<'_> {
             Err(_) => HashMap::new(),
         };
         // A revocation that is known only from another group already ends the right to keys.
-        let known_log = self.find_known_log(recipient.user)?;
+        let known_log =
+            self.user_logs.find_known_log(self.memory.contact.as_deref(), recipient.user)?;
         if known_log.is_some_and(|log| !group.is_live_with_log(recipient, &log)) {
             return Ok(());
         }
@@ -173,7 +175,8 @@ impl Transaction<'_> {
         _: &SealPermit,
         key_ids: &[EventId],
     ) -> Result<HashMap<EventId, Secret>, Error> {
-        let find_secret = |&id| Some(self.find_secret(id).transpose()?.map(|secret| (id, secret)));
+        let find_secret =
+            |&id| Some(self.keyring.find_secret(id).transpose()?.map(|secret| (id, secret)));
         key_ids.iter().filter_map(find_secret).collect()
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::groups::state::Groups;
 use hoska_base::Error;
 use hoska_gate::Batch;
 use hoska_group::UserId;
@@ -51,20 +52,26 @@ impl SyncEvidence {
 
     /// Call it in a transaction that writes anyway, so that a sync causes no fsync. A time that is
     /// lost only makes the last sync look older.
-    pub fn write_times(&mut self, batch: &Batch<'_>) -> Result<(), Error> {
+    pub fn write_times(&mut self, groups: &Groups<'_>) -> Result<(), Error> {
         for (topic, unix_ms) in std::mem::take(&mut self.unwritten_times) {
-            let update = "UPDATE groups SET last_sync_ms = ? WHERE topic = ?";
-            batch.execute(update, (unix_ms, topic.0))?;
+            groups.set_last_sync_time(topic, unix_ms)?;
         }
         Ok(())
     }
 
     /// Records that the message `id` in `topic` was sealed without evidence.
-    pub fn mark_unsynced(&self, batch: &Batch<'_>, topic: Topic, id: EventId) -> Result<(), Error> {
-        let insert = "INSERT OR IGNORE INTO unsynced_operations
-                      SELECT ?, ifnull(?, last_sync_ms) FROM groups WHERE topic = ?";
-        let last_sync_ms = self.unix_times.get(&topic).map(|[latest_ms, _]| latest_ms);
-        Ok(batch.execute(insert, (id.0, last_sync_ms, topic.0)).map(drop)?)
+    pub fn mark_unsynced(
+        &self,
+        batch: &Batch<'_>,
+        groups: &Groups<'_>,
+        topic: Topic,
+        id: EventId,
+    ) -> Result<(), Error> {
+        let Some(row) = groups.find_row(topic)? else { return Ok(()) };
+        let last_sync_ms =
+            self.unix_times.get(&topic).map(|[latest_ms, _]| *latest_ms).or(row.last_sync_ms);
+        let insert = "INSERT OR IGNORE INTO unsynced_operations VALUES (?, ?)";
+        Ok(batch.execute(insert, (id.0, last_sync_ms)).map(drop)?)
     }
 }
 

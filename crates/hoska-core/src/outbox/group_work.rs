@@ -1,5 +1,6 @@
 //! What a group defers until it is synced: sealing its outbox, a due rotation and a review.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use const_format::formatcp;
@@ -87,7 +88,7 @@ impl Transaction<'_> {
         self.invite_deferred_devices(topic)?;
         self.announce_unchecked_grants(topic)?;
         // An export merges only the branches that this device has, so it releases none.
-        if self.memory.is_synced(topic) || !self.is_live_in(topic)? {
+        if self.memory.is_synced(topic) || !self.groups.is_live_in(topic)? {
             self.release_invitations(topic)?;
         }
         self.review_restored_drafts(topic)?;
@@ -138,20 +139,30 @@ impl Transaction<'_> {
 
     /// Marks the groups that have an outbox, or need a rotation or review, as having work.
     pub fn load_group_work(&mut self) -> Result<(), Error> {
-        let query = formatcp!(
-            "SELECT topic FROM groups WHERE needs_rotation OR needs_recovery_entry OR EXISTS
-             (SELECT 1 FROM operations WHERE topic = groups.topic AND {IS_QUEUED})
-             OR topic IN (SELECT topic FROM queued_changes WHERE error IS NULL)
-             OR topic IN (SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes)
-             OR (last_epoch IS NULL AND topic IN (SELECT topic FROM queued_removals WHERE NOT is_done
-                                                  UNION SELECT topic FROM own_grants WHERE is_removed
-                                                  UNION SELECT topic FROM queued_demotions))
-             OR topic IN (SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves)
-             OR topic IN (SELECT topic FROM key_requests WHERE needs_sync)"
-        );
-        self.memory
-            .groups_with_work
-            .extend(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        let read_topics = |query| {
+            self.gate.query_all(query, [], |row| row.get(0).map(Topic)).map(BTreeSet::from_iter)
+        };
+        let topics = read_topics(
+            "SELECT topic FROM queued_changes WHERE error IS NULL
+             UNION SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes
+             UNION SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves
+             UNION SELECT topic FROM key_requests WHERE needs_sync",
+        )?;
+        let live_topics = read_topics(
+            "SELECT topic FROM queued_removals WHERE NOT is_done
+             UNION SELECT topic FROM own_grants WHERE is_removed UNION SELECT topic FROM queued_demotions",
+        )?;
+        let draft_query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
+        for row in self.groups.list_rows()? {
+            if row.needs_rotation
+                || row.needs_recovery_entry
+                || topics.contains(&row.topic)
+                || (row.is_live() && live_topics.contains(&row.topic))
+                || self.gate.has_row(draft_query, [row.topic.0])?
+            {
+                self.memory.groups_with_work.insert(row.topic);
+            }
+        }
         if self.has_queued_removals(self.memory.get_inbox())?
             || self.gate.has_row("SELECT 1 FROM unpublished_log", [])?
             || self.gate.has_row("SELECT 1 FROM unsynced_former_siblings", [])?
@@ -174,15 +185,15 @@ impl Transaction<'_> {
         if self.get_membership(topic)? == Membership::Removed {
             self.cancel_queued_leaves(topic)?;
             // With an invitation, the events that admit this device are still to come.
-            if !self.has_invitation(topic)? {
+            if !self.invitations.has_invitation(topic)? {
                 self.cancel_queued_removals(topic)?;
             }
         }
         // A member can leave a closed group, and a direct conversation that the other user has left.
         let update = "UPDATE queued_changes SET error = ?1 WHERE topic = ?2 AND error IS NULL
                       AND NOT (change = ?3 AND ?4)";
-        let can_leave = self.is_live_in(topic)?
-            && (self.is_closed(topic)? || self.find_missing_peer_refusal(topic)?.is_some());
+        let can_leave = self.groups.is_live_in(topic)?
+            && (self.groups.is_closed(topic)? || self.find_missing_peer_refusal(topic)?.is_some());
         self.gate
             .execute(update, (cause, topic.0, codec::encode(&QueuedChange::Leave), can_leave))?;
         self.update_invitee_inboxes(topic)

@@ -75,8 +75,9 @@ impl Transaction<'_> {
 
     /// Lists the groups that [`Self::review_releases`] has work in.
     pub(crate) fn list_groups_with_releases(&self) -> Result<Vec<Topic>, Error> {
-        let query = "SELECT DISTINCT topic FROM holds JOIN groups USING (topic)
-                     WHERE state = ? AND last_epoch IS NULL";
-        Ok(self.gate.query_all(query, [UNCONFIRMED_END], |row| row.get(0).map(Topic))?)
+        let query = "SELECT DISTINCT topic FROM holds WHERE state = ?";
+        self.groups.filter_live_groups(
+            self.gate.query_all(query, [UNCONFIRMED_END], |row| row.get(0).map(Topic))?,
+        )
     }
 }

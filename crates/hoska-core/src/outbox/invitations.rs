@@ -63,9 +63,9 @@ impl Transaction<'_> {
     pub(crate) fn invite_deferred_devices(&mut self, topic: Topic) -> Result<(), Error> {
         if !self.has_queued_invitations(topic)?
             || self.defers_invitations(topic)?
-            || !self.is_live_in(topic)?
+            || !self.groups.is_live_in(topic)?
             || self.find_blocker(topic)?.is_some()
-            || !self.get_joined_group(topic)?.has_uninvited_devices()
+            || !self.groups.get_joined_group(topic)?.has_uninvited_devices()
         {
             return Ok(());
         }
@@ -82,7 +82,7 @@ impl Transaction<'_> {
         if self.memory.is_synced(topic) {
             return Ok(false);
         }
-        let Some(group) = self.find_group(topic)? else { return Ok(false) };
+        let Some(group) = self.groups.find_group(topic)? else { return Ok(false) };
         let roster = group.get_current_view().iter_roster();
         let inboxes = BTreeSet::from_iter(roster.map(|it| it.author.device.derive_inbox_topic()));
         Ok(authored.invitations.iter().any(|invitation| !inboxes.contains(&invitation.topic()))
@@ -97,7 +97,7 @@ impl Transaction<'_> {
         invitation: &Envelope,
         needs_sync: bool,
     ) -> Result<(), Error> {
-        if needs_sync && self.is_live_in(topic)? {
+        if needs_sync && self.groups.is_live_in(topic)? {
             let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";
             self.gate.execute(insert, (invitation.id().0, topic.0))?;
             self.memory.groups_with_work.insert(topic);
@@ -112,7 +112,7 @@ impl Transaction<'_> {
         envelope: &Envelope,
         needs_sync: bool,
     ) -> Result<(), Error> {
-        if !needs_sync || !self.is_live_in(envelope.topic())? {
+        if !needs_sync || !self.groups.is_live_in(envelope.topic())? {
             return self.queue_own_upload(envelope, None);
         }
         let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";

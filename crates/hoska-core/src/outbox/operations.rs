@@ -45,7 +45,7 @@ impl Engine {
              WHERE topic = ? AND {IS_UNSAVED} ORDER BY position LIMIT ?)"
         );
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             transaction.read_operations(query, (group_id.0, limit))
         })
     }

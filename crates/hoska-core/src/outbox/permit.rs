@@ -76,7 +76,7 @@ impl Transaction<'_> {
         if let Some(blocker) = self.describe_blocker(topic)? {
             return Ok(Err(blocker));
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let removal_ids = list_reverted_removals(&self.gate, &group)?;
         if !removal_ids.is_empty() {
             let creator = group.get_creator();

@@ -81,7 +81,12 @@ impl Transaction<'_> {
         self.submit_message(&current.key, position, &envelope)?;
         self.record_sealed_operation(position, envelope.id())?;
         if sealer.permit.is_unsynced() {
-            self.memory.sync_evidence.mark_unsynced(&self.gate, topic, envelope.id())?;
+            self.memory.sync_evidence.mark_unsynced(
+                &self.gate,
+                &self.groups,
+                topic,
+                envelope.id(),
+            )?;
         }
         current.message_count += 1;
         current.next_counter = current.next_counter.saturating_add(1);
@@ -99,7 +104,7 @@ impl Transaction<'_> {
     ) -> Result<Option<EventId>, Error> {
         let Some((_, id)) = previous else { return Ok(None) };
         let is_ordered = id.key_prefix() == key.view.id.key_prefix()
-            || self.get_joined_group(topic)?.find_message_epoch(id) <= Some(key.view.epoch);
+            || self.groups.get_joined_group(topic)?.find_message_epoch(id) <= Some(key.view.epoch);
         Ok(is_ordered.then_some(id))
     }
 
@@ -161,7 +166,7 @@ impl Transaction<'_> {
     ) -> Result<Option<EventId>, Error> {
         let signer = self.get_signer()?;
         let group =
-            self.find_group(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+            self.groups.find_group(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
         let local = signer.as_local().with_deferral(self.defers_invitations(topic)?);
         let mut failure = None;
         let selection = group.select_key(local, parent_key, |key_id| match current {
@@ -178,7 +183,8 @@ impl Transaction<'_> {
     }
 
     fn find_usage(&mut self, group: &Group, key_id: EventId) -> Result<Option<KeyUsage>, Error> {
-        let Some((secret, epoch)) = self.find_secret(key_id)?.zip(group.get_epoch(key_id)) else {
+        let Some((secret, epoch)) = self.keyring.find_secret(key_id)?.zip(group.get_epoch(key_id))
+        else {
             return Ok(None);
         };
         Ok(Some(KeyUsage {

@@ -17,11 +17,11 @@ impl Engine {
     /// rename would be queued.
     pub fn prepare_change(&mut self, group_id: GroupId) -> Result<bool, Error> {
         self.request_sync_unless(group_id, |transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             let verdict =
                 transaction.find_sealing_blocker(group_id, Subject::Change, Timing::AfterSync)?;
             Ok(transaction.memory.are_relays_unreachable
-                || !transaction.is_live_in(group_id)?
+                || !transaction.groups.is_live_in(group_id)?
                 || verdict.err().is_none_or(|blocker| blocker.to_warning().is_some()))
         })
     }
@@ -91,7 +91,7 @@ impl Transaction<'_> {
     /// Returns true unless a draft could be sealed, or new attempts to reach relays have failed.
     pub fn awaits_relays(&mut self, topic: Topic) -> Result<bool, Error> {
         // No round covers a group that does not have this device.
-        if !self.is_live_in(topic)? {
+        if !self.groups.is_live_in(topic)? {
             return Ok(false);
         }
         Ok(!self.memory.has_failed_redial(topic)

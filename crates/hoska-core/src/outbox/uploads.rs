@@ -288,11 +288,11 @@ impl Transaction<'_> {
         if has_wraps && has_invitations {
             return Ok(envelope);
         }
-        let Some(group) = self.find_group(envelope.topic())? else { return Ok(envelope) };
+        let Some(group) = self.groups.find_group(envelope.topic())? else { return Ok(envelope) };
         if !has_invitations {
             envelope = group.rebuild_invitations(&envelope).unwrap_or(envelope);
         }
-        let secret = if has_wraps { None } else { self.find_secret(envelope.id())? };
+        let secret = if has_wraps { None } else { self.keyring.find_secret(envelope.id())? };
         let rebuilt = secret.and_then(|secret| {
             rebuild_wraps(&envelope, &group.get_key_view(envelope.id())?, &secret).ok()
         });

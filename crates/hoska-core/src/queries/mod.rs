@@ -1,4 +1,5 @@
 //! The reads of an application that combine several layers.
 
 mod feed;
+mod groups;
 mod status;

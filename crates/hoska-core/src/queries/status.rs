@@ -8,6 +8,7 @@ use crate::Engine;
 use crate::events::ConditionKind;
 use crate::outbox::operation_states::{IS_UNSAVED, QUEUED};
 use crate::paging::check_limit;
+use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{EventState, Missing, MissingReason, Status};
 
@@ -31,17 +32,17 @@ impl Engine {
              + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
              + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
              + (SELECT count(*) FROM undelivered_exclusions)
-             + (SELECT count(*) FROM queued_keyrings JOIN groups USING (topic) WHERE last_epoch IS NULL)
-             + (SELECT count(*) FROM groups JOIN reviews USING (topic) WHERE is_local AND needs_rotation)
              + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"
         );
-        let (forwarded_counts, unsaved_imports, saved_imports) = self.transact(|transaction| {
-            Ok((
-                transaction.list_forwarded_counts()?,
-                transaction.imports.count_unsaved_imports(None)?,
-                transaction.imports.count_saved_imports()?,
-            ))
-        })?;
+        let (forwarded_counts, unsaved_imports, saved_imports, unmade_count) =
+            self.transact(|transaction| {
+                Ok((
+                    transaction.list_forwarded_counts()?,
+                    transaction.imports.count_unsaved_imports(None)?,
+                    transaction.imports.count_saved_imports()?,
+                    transaction.count_unmade_events()?,
+                ))
+            })?;
         let counts = self.gate.get_counts();
         Ok(Status {
             applied: counts.applied,
@@ -50,7 +51,11 @@ impl Engine {
             rejected: counts.rejected,
             expired: counts.expired,
             pending: counts.pending,
-            unsaved: self.connection.prepare_cached(query)?.query_row([], |row| row.get(0))?,
+            unsaved: unmade_count
+                + self
+                    .connection
+                    .prepare_cached(query)?
+                    .query_row([], |row| row.get::<_, u64>(0))?,
             sequence: counts.last_sequence,
             carried: forwarded_counts.values().sum(),
             unsaved_imports,
@@ -96,5 +101,18 @@ impl Engine {
             is_carried: !own_topics.contains(&root.topic),
         });
         Ok(missing.collect())
+    }
+}
+
+impl Transaction<'_> {
+    /// Counts the keyrings and the merging keys that this device has yet to author.
+    fn count_unmade_events(&self) -> Result<u64, Error> {
+        let list_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
+        let keyrings = list_topics("SELECT topic FROM queued_keyrings")?;
+        let mut count = self.groups.filter_live_groups(keyrings)?.len() as u64;
+        for topic in list_topics("SELECT topic FROM reviews WHERE is_local")? {
+            count += u64::from(self.groups.find_row(topic)?.is_some_and(|row| row.needs_rotation));
+        }
+        Ok(count)
     }
 }

@@ -78,9 +78,12 @@ impl Transaction<'_> {
     /// Ends the deletion of a conversation if a grant since then has admitted this device. The user
     /// may have been removed again in the same transaction, so its standing does not show that.
     pub fn show_readmitted_group(&mut self, group: &Group) -> Result<(), Error> {
-        let query =
-            "SELECT read_sequence FROM deleted_groups JOIN groups USING (topic) WHERE topic = ?";
-        let deleted_at = self.gate.query_optional(query, [group.id().0], |row| row.get(0))?;
+        let row = if self.is_deleted_group(group.id())? {
+            self.groups.find_row(group.id())?
+        } else {
+            None
+        };
+        let deleted_at = row.map(|row| row.read_sequence);
         let (Some(_), Some(own)) = (deleted_at, self.get_author()) else { return Ok(()) };
         // A false report of a removal ends without a grant.
         let mut is_readmitted = self.get_membership(group.id())? == Membership::Member;
@@ -117,7 +120,9 @@ impl Transaction<'_> {
             Deletion::File { group_id, .. }
             | Deletion::Files { group_id }
             | Deletion::Conversation { group_id } => {
-                if self.find_epoch_range(group_id)?.is_none() || self.is_deleted_group(group_id)? {
+                if self.groups.find_epoch_range(group_id)?.is_none()
+                    || self.is_deleted_group(group_id)?
+                {
                     return Err(Error::from_unknown_id("group", group_id));
                 }
                 if matches!(deletion, Deletion::Conversation { .. }) {
@@ -141,16 +146,17 @@ impl Transaction<'_> {
             "SELECT 1 FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state != {SEALED}"
         );
         // A reported removal may be false. After a leave, the device is not live in either case.
-        let refusal =
-            if self.get_membership(topic)? != Membership::Removed || self.is_live_in(topic)? {
-                "leave the group before deleting it"
-            } else if self.gate.has_row(query, [topic.0])? {
-                "the conversation has messages that were not sent; edit or cancel them first"
-            } else if !is_forced && has_composition(&self.gate, topic)? {
-                "the conversation has input that was not sent; clear it, or force the deletion"
-            } else {
-                return Ok(());
-            };
+        let refusal = if self.get_membership(topic)? != Membership::Removed
+            || self.groups.is_live_in(topic)?
+        {
+            "leave the group before deleting it"
+        } else if self.gate.has_row(query, [topic.0])? {
+            "the conversation has messages that were not sent; edit or cancel them first"
+        } else if !is_forced && has_composition(&self.gate, topic)? {
+            "the conversation has input that was not sent; clear it, or force the deletion"
+        } else {
+            return Ok(());
+        };
         Err(Error::NotPermitted(refusal.into()))
     }
 

@@ -8,8 +8,8 @@ use hoska_gate::State;
 use hoska_group::{Announcement, AnnouncementKind, Author, DeviceId, Group, UserId, UserLog};
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::unopened_events::BlockingEvent;
 use crate::events::ConditionKind;
+use crate::groups::unopened_events::BlockingEvent;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -154,7 +154,7 @@ impl Transaction<'_> {
         let mut sender = announcement.sender;
         // Any member can carry a user's revocation.
         if announcement.kind == REVOCATION {
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             let mut authors = group.get_current_view().iter_roster().map(|entry| entry.author);
             sender = authors.find(|author| author.device == sender.device).unwrap_or(sender);
         }
@@ -184,13 +184,16 @@ impl Transaction<'_> {
         let key_ids = BTreeSet::from_iter(
             self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?,
         );
-        let dismissed_keys =
-            self.find_group(topic)?.map(|it| it.collect_dismissed_keys()).unwrap_or_default();
+        let dismissed_keys = self
+            .groups
+            .find_group(topic)?
+            .map(|it| it.collect_dismissed_keys())
+            .unwrap_or_default();
         let is_counted = |it: &StoredAnnouncement| !dismissed_keys.contains(&it.id);
         for announcement in announcements.into_iter().filter(is_counted) {
             if key_ids.contains(&announcement.id)
                 || (self.gate.get_state(announcement.id)? == Some(State::Expired)
-                    && self.find_verified_secret(announcement.id)?.is_none())
+                    && self.keyring.find_verified_secret(announcement.id)?.is_none())
             {
                 unopened.push(announcement);
             }

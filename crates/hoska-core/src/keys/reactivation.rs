@@ -5,9 +5,9 @@
 use hoska_group::{Author, Group, MAX_SHARED_KEYS, Notice, SharedKey, UserLog};
 use hoska_wire::{EventId, Topic, codec};
 
-use super::unopened_events;
 use crate::events::ConditionKind;
 use crate::events::records::parse_intact;
+use crate::groups::unopened_events;
 use crate::rows::query_decoded;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -35,7 +35,7 @@ impl Transaction<'_> {
         };
         let replace = "REPLACE INTO excluding_logs VALUES (?, ?)";
         self.gate.execute(replace, (generation, codec::encode(&merged)))?;
-        self.changed_groups.extend(self.list_live_groups()?);
+        self.changed_groups.extend(self.groups.list_live_groups()?);
         Ok(())
     }
 
@@ -80,7 +80,7 @@ impl Transaction<'_> {
     /// current once it is synced with relays, so it can carry its own reset.
     pub(crate) fn can_readmit_itself(&mut self, group: &Group) -> Result<bool, Error> {
         let Some(own) = self.get_author() else { return Ok(false) };
-        Ok(self.is_pending_in(group.id())?
+        Ok(self.groups.is_pending_in(group.id())?
             && self.lacks_reactivation(group, own)?
             && !self.may_lack_exclusion(group)?
             && !unopened_events::has_guaranteed_key(&self.gate, group.id())?)

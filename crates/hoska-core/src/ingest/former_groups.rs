@@ -23,7 +23,7 @@ impl Transaction<'_> {
                 continue;
             }
             if unwrap_secret(key, &self.memory.secrets).is_some()
-                || self.find_control_key(key)?.is_some()
+                || self.keyring.find_control_key(key)?.is_some()
             {
                 opened_topics.insert(key.topic());
             } else if self.gate.get_state(key.id())?.is_none()
@@ -42,11 +42,13 @@ impl Transaction<'_> {
     }
 
     fn is_beyond_membership(&self, key: &Envelope) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM groups
-                     WHERE topic = ? AND last_epoch < ? AND NOT is_pending AND NOT is_dropped
-                     AND topic NOT IN (SELECT topic FROM invitations UNION ALL SELECT topic FROM unsynced_leaves
-                                       UNION ALL SELECT topic FROM key_requests WHERE needs_sync)";
-        Ok(self.gate.has_row(query, (key.topic().0, key.header().epoch))?
+        let (topic, epoch) = (key.topic(), key.header().epoch);
+        let query = "SELECT 1 FROM unsynced_leaves WHERE topic = ?1
+                     UNION ALL SELECT 1 FROM key_requests WHERE topic = ?1 AND needs_sync";
+        let row = self.groups.find_row(topic)?.filter(|row| !row.is_pending && !row.is_dropped);
+        Ok(row.and_then(|row| row.last_epoch).is_some_and(|last_epoch| last_epoch < epoch)
+            && !self.invitations.has_invitation(topic)?
+            && !self.gate.has_row(query, [topic.0])?
             && !self.memory.is_revoked())
     }
 }

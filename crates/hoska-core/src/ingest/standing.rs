@@ -10,11 +10,10 @@ use hoska_wire::{EventId, Topic};
 
 use crate::events::ConditionKind;
 use crate::groups::state::EpochRange;
-use crate::membership::gaps::record_possible_gaps;
 use crate::membership::reverted_removals::record_creator_removals;
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_base::model::Membership;
+use hoska_base::model::{BlockerKind, Membership};
 
 /// The sibling that changed the log has usually rotated in every group. Its key events get this
 /// long to arrive before this device rotates too.
@@ -26,13 +25,13 @@ const ROTATION_JITTER_PER_DEVICE: Duration = Duration::from_millis(100);
 impl Transaction<'_> {
     pub fn update_changed_groups(&mut self) -> Result<(), Error> {
         while let Some(topic) = self.changed_groups.pop_first() {
-            let Some(group) = self.find_group(topic)? else { continue };
+            let Some(group) = self.groups.find_group(topic)? else { continue };
             group.list_revoking_logs().iter().try_for_each(|log| self.record_revocations(log))?;
-            let is_new = self.find_epoch_range(topic)?.is_none();
+            let is_new = self.groups.find_epoch_range(topic)?.is_none();
             self.update_standing(&group)?;
             self.track_late_authors(&group)?;
             self.resolve_acknowledgments(topic)?;
-            if is_new && self.find_epoch_range(topic)?.is_some() {
+            if is_new && self.groups.find_epoch_range(topic)?.is_some() {
                 self.list_notices(topic)?
                     .iter()
                     .try_for_each(|notice| self.read_group_notice(notice))?;
@@ -48,10 +47,9 @@ impl Transaction<'_> {
         self.start_sibling_inbox_read()?;
         let inbox = EventId(self.memory.get_inbox().0);
         self.gate.satisfy(Condition { id: inbox, condition_kind: ConditionKind::LINK })?;
-        let query = "SELECT DISTINCT topic FROM control_events";
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+        for topic in self.groups.list_created_groups()? {
             self.changed_groups.insert(topic);
-            for id in self.find_group(topic)?.iter().flat_map(|group| group.list_keys()) {
+            for id in self.groups.find_group(topic)?.iter().flat_map(|group| group.list_keys()) {
                 self.gate.satisfy(Condition { id, condition_kind: ConditionKind::SECRET })?;
             }
         }
@@ -63,14 +61,14 @@ impl Transaction<'_> {
         if log.user_id() == self.get_user_id()? {
             return self.merge_own_log(log);
         }
-        let previous = self.find_revoking_log(log.user_id())?;
+        let previous = self.user_logs.find_revoking_log(log.user_id())?;
         self.record_log(log)?;
         self.update_changed_groups()?;
         if previous.is_none_or(|mut previous| previous.merge(log) == Ok(true)) {
             self.forward_log(log)?;
         }
-        for topic in self.list_live_groups()? {
-            let group = self.get_joined_group(topic)?;
+        for topic in self.groups.list_live_groups()? {
+            let group = self.groups.get_joined_group(topic)?;
             if group.lacks_log_entries(log) {
                 self.schedule_log_delivery(&group)?;
             }
@@ -86,13 +84,13 @@ impl Transaction<'_> {
         // Anyone can send another user's log, which is not an error of this device.
         let result = merged.merge(log);
         if let Err(LogError::TooLong(_) | LogError::TooLarge(_)) = result {
-            self.record_displaced_log(log)?;
+            self.user_logs.record_displaced_log(self.memory.contact.as_deref(), log)?;
         }
         if result == Ok(true) {
             let own_device = self.memory.secrets.id();
             if merged.is_live(own_device) != previous.log.is_live(own_device) {
                 self.changed_groups
-                    .extend(self.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
+                    .extend(self.groups.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
             }
             if merged.is_live(own_device) && merged.has_revocation_outside(Some(&previous.log)) {
                 // The sibling that revoked may never reach a relay.
@@ -105,7 +103,7 @@ impl Transaction<'_> {
             self.notify_excluded_siblings(&merged, &Vec::from_iter(unlisted))?;
             self.store_own_log(merged)?;
             self.share_labels(|device| !previous.log.is_live(device))?;
-            self.gate.execute("UPDATE groups SET needs_rotation = last_epoch IS NULL", [])?;
+            self.groups.require_all_rotations()?;
             self.limit_work_delay(ROTATION_DELAY);
             self.repeat_revocations()?;
         }
@@ -120,7 +118,7 @@ impl Transaction<'_> {
         }
         self.evaluate_unopened_events(group)?;
         self.apply_announcements(group)?;
-        let stored = self.find_epoch_range(topic)?;
+        let stored = self.groups.find_epoch_range(topic)?;
         // A revoked device cannot read the key event that revokes it, but its inbox has the log.
         let is_live = (group.is_live(author) || self.is_sole_member_reactivated(group, author)?)
             && self.get_signer()?.contact.log.is_live(author.device)
@@ -130,7 +128,7 @@ impl Transaction<'_> {
         });
         let standing = EpochRange { first_epoch, last_epoch };
         if stored != Some(standing) {
-            self.store_epoch_range(group, standing)?;
+            self.groups.store_epoch_range(group, standing, &mut self.memory.changes)?;
             if is_live {
                 self.gate.resume_requests(topic)?;
             }
@@ -142,7 +140,8 @@ impl Transaction<'_> {
         self.show_readmitted_group(group)?;
         self.store_properties(group)?;
         record_creator_removals(&self.gate, group)?;
-        record_possible_gaps(&self.gate, group)?;
+        self.groups.set_possible_reversal(topic, group.may_have_reverted_removals())?;
+        self.groups.set_possible_gaps(topic, group.may_have_membership_gaps())?;
         if group.list_undecided_users().is_empty() {
             self.memory.ratification_waits.end_wait(topic);
         }
@@ -161,19 +160,19 @@ impl Transaction<'_> {
             self.end_review(topic)?;
             self.release_invitations(topic)?;
             // With an invitation, the events that admit this device are still to come.
-            if !self.has_invitation(topic)? {
+            if !self.invitations.has_invitation(topic)? {
                 self.delegate_log_delivery(topic)?;
                 self.notify_after_exclusion(group)?;
             }
             self.share_keys_with_reactivated_siblings(group)?;
             if self.can_readmit_itself(group)? {
-                self.require_rotation(topic)?;
+                self.groups.require_rotation(topic)?;
                 self.memory.groups_with_work.insert(topic);
             }
         }
         // A reactivated device can have drafts, which wait for its admission.
         if let Some(cause) = self.find_send_refusal(topic)?
-            && (!self.is_pending_in(topic)? || self.is_closed(topic)?)
+            && (!self.groups.is_pending_in(topic)? || self.groups.is_closed(topic)?)
         {
             self.fail_drafts(topic, cause)?;
         }
@@ -186,9 +185,22 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Stores what lists show, so that they load no group.
+    pub fn store_properties(&mut self, group: &Group) -> Result<(), Error> {
+        self.groups.store_properties(group, self.get_user_id()?)?;
+        let (topic, membership) = (group.id(), self.get_membership(group.id())?);
+        // A report of a removal may be false, so it ends no subscription of a member or dropped user.
+        let is_dropped = self.find_blocker(topic)? == Some(BlockerKind::Dropped);
+        if self.groups.set_wait_flags(topic, membership == Membership::DevicePending, is_dropped)? {
+            self.memory.changes.has_new_interests = true;
+            self.gate.resume_requests(topic)?;
+        }
+        Ok(())
+    }
+
     /// Returns why this device can never seal a message in the group. A dropped user's drafts wait.
     pub fn find_send_refusal(&mut self, topic: Topic) -> Result<Option<&'static str>, Error> {
-        if self.is_closed(topic)? {
+        if self.groups.is_closed(topic)? {
             return Ok(Some("the group is closed"));
         }
         let membership = self.get_membership(topic)?;
@@ -201,7 +213,7 @@ impl Transaction<'_> {
     fn schedule_log_delivery(&mut self, group: &Group) -> Result<(), Error> {
         let delay = if group.lacks_log_entries(&self.get_signer()?.contact.log) {
             ROTATION_DELAY
-        } else if self.lacks_member_revocation(group)? {
+        } else if self.user_logs.lacks_member_revocation(self.get_user_id()?, group)? {
             // The shortest delay is kept, so a rank that each change drew again would approach 0.
             let own = self.get_signer()?.as_local().to_author();
             let rank = group.get_current_view().find_index(own).unwrap_or(0) as u32;
@@ -209,7 +221,7 @@ impl Transaction<'_> {
         } else {
             return Ok(());
         };
-        self.require_rotation(group.id())?;
+        self.groups.require_rotation(group.id())?;
         self.limit_work_delay(delay);
         Ok(())
     }

@@ -10,8 +10,8 @@ use hoska_group::{
 };
 use hoska_wire::{EventId, Topic};
 
-use super::unopened_events;
 use crate::events::ConditionKind;
+use crate::groups::unopened_events;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -37,7 +37,7 @@ impl Transaction<'_> {
 
     /// Requests the keys that block `topic`, once from each likely holder.
     pub(crate) fn request_blocking_keys(&mut self, topic: Topic) -> Result<(), Error> {
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
         let (mut due_ids, mut logs) = (BTreeSet::new(), Vec::new());
         let mut events = self.list_blocking_events(topic)?;
@@ -95,7 +95,8 @@ impl Transaction<'_> {
         let (mut ids, mut devices) = (BTreeSet::from([self.memory.secrets.id()]), Vec::new());
         let users = group.list_users_by_last_removal().into_iter();
         for log in signer_logs.into_iter().chain(users.filter_map(|it| group.get_user_log(it))) {
-            let known_log = self.find_known_log(log.user_id())?;
+            let known_log =
+                self.user_logs.find_known_log(self.memory.contact.as_deref(), log.user_id())?;
             let log = known_log.map(|known| log.to_union(&known)).unwrap_or(log);
             devices.extend(log.iter_live_devices().filter(|device| ids.insert(device.id)));
             if devices.len() >= MAX_RECIPIENT_COUNT {
@@ -120,7 +121,7 @@ impl Transaction<'_> {
         let delete =
             "DELETE FROM key_requests WHERE rowid <= (SELECT max(rowid) FROM key_requests) - ?";
         self.gate.execute(delete, [MAX_STORED_KEY_COUNT])?;
-        self.find_epoch_range(topic)?.map_or(Ok(()), |_| self.schedule_key_answers(topic))
+        self.groups.find_epoch_range(topic)?.map_or(Ok(()), |_| self.schedule_key_answers(topic))
     }
 
     /// Schedules the stored requests that a change of `group` has made answerable.
@@ -139,7 +140,7 @@ impl Transaction<'_> {
         let update = "UPDATE key_requests SET needs_sync = 1 WHERE topic = ?";
         if self.gate.execute(update, [topic.0])? > 0 {
             self.memory.groups_with_work.insert(topic);
-            if !self.is_live_in(topic)? {
+            if !self.groups.is_live_in(topic)? {
                 self.memory.changes.has_new_interests = true;
                 self.request_fresh_sync(topic);
             }
@@ -154,7 +155,7 @@ impl Transaction<'_> {
         if !self.gate.has_row(query, [topic.0])? {
             return Ok(());
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         for (notice_id, key_ids) in self.list_answerable_requests(&group)? {
             for id in &key_ids {
                 let delete =
@@ -174,7 +175,7 @@ impl Transaction<'_> {
             self.gate
                 .execute("UPDATE key_requests SET needs_sync = 0 WHERE topic = ?", [topic.0])?;
         }
-        self.memory.changes.has_new_interests |= !self.is_live_in(topic)?;
+        self.memory.changes.has_new_interests |= !self.groups.is_live_in(topic)?;
         Ok(())
     }
 
@@ -188,7 +189,10 @@ impl Transaction<'_> {
         key_ids: &[EventId],
     ) -> Result<Option<Notice>, Error> {
         let (topic, user) = (group.id(), log.user_id());
-        let known_logs = group.get_user_log(user).into_iter().chain(self.find_known_log(user)?);
+        let known_logs = group
+            .get_user_log(user)
+            .into_iter()
+            .chain(self.user_logs.find_known_log(self.memory.contact.as_deref(), user)?);
         if !known_logs.fold(log, |union, known| union.to_union(&known)).is_live(requester) {
             return Ok(None);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hoska_group::{
     Group, KeyOptions, LocalDevice, MergeDuty, Notice, RevocationInbox, RosterEntry, SyncProgress,
-    UserId, UserLog,
+    UserLog,
 };
 use hoska_wire::{EventId, Topic};
 
@@ -17,15 +17,17 @@ impl Transaction<'_> {
     /// Authors a key event that follows `parent_key` and has every log entry that this device knows.
     pub fn rotate_key(&mut self, topic: Topic, parent_key: Option<EventId>) -> Result<(), Error> {
         let is_withheld = self.send_unsynced_revocations(topic)?
-            && self.get_joined_group(topic)?.can_evade_removal(self.get_user_id()?)
+            && self.groups.get_joined_group(topic)?.can_evade_removal(self.get_user_id()?)
             && self.has_review(topic)?;
-        let users = Vec::from_iter(self.get_joined_group(topic)?.iter_granted_users());
-        let (logs, distrusted) =
-            (self.list_revoking_logs(users.into_iter())?, self.list_distrusted(topic, false)?);
+        let users = Vec::from_iter(self.groups.get_joined_group(topic)?.iter_granted_users());
+        let (logs, distrusted) = (
+            self.user_logs.list_revoking_logs(self.get_user_id()?, users.into_iter())?,
+            self.list_distrusted(topic, false)?,
+        );
         let options =
             KeyOptions { logs: &logs, required: parent_key.as_slice(), distrusted: &distrusted };
         let signer = self.get_signer()?;
-        let authored = self.get_joined_group(topic)?.rotate_key(
+        let authored = self.groups.get_joined_group(topic)?.rotate_key(
             signer.as_local().with_deferral(self.defers_invitations(topic)?),
             options,
             &mut self.memory.environment.rng,
@@ -41,7 +43,7 @@ impl Transaction<'_> {
     /// Sends the user's log to the group's inbox if a key will carry its revocations without a sync.
     /// Members that this device does not know get no wrap for that key. Returns true in that case.
     fn send_unsynced_revocations(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         let log = &signer.contact.log;
         if log.has_revocation_outside(group.get_user_log(log.user_id()).as_ref())
             && group.lacks_log_entries(log)
@@ -63,8 +65,10 @@ impl Transaction<'_> {
         if self.awaits_admission(topic)? {
             return Err(Error::NotPermitted(Membership::DevicePending.describe().into()));
         }
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
-        if group.lacks_log_entries(&signer.contact.log) || self.lacks_member_revocation(&group)? {
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
+        if group.lacks_log_entries(&signer.contact.log)
+            || self.user_logs.lacks_member_revocation(self.get_user_id()?, &group)?
+        {
             drop(group);
             self.rotate_key(topic, None)?;
         }
@@ -75,10 +79,10 @@ impl Transaction<'_> {
     /// unmarked one, whose key an exclusion has taken out of the frontier.
     pub(crate) fn rotate_before_message(&mut self, topic: Topic) -> Result<(), Error> {
         self.rotate_if_logs_are_missing(topic)?;
-        for (epoch, key_id) in self.get_joined_group(topic)?.list_keys_above_frontier() {
+        for (epoch, key_id) in self.groups.get_joined_group(topic)?.list_keys_above_frontier() {
             // An excluded author's further messages are marked, so it cannot force rotations.
             self.update_late_marks()?;
-            if self.find_verified_secret(key_id)?.is_some()
+            if self.keyring.find_verified_secret(key_id)?.is_some()
                 && self.buckets.count_messages(topic, epoch, key_id)?
                     > self.count_late_messages(key_id)?
             {
@@ -94,7 +98,7 @@ impl Transaction<'_> {
     /// its holders know their revocations. See `journal/stranger-revocations.md`.
     pub fn rotate_before_membership_event(&mut self, topic: Topic) -> Result<(), Error> {
         self.rotate_if_logs_are_missing(topic)?;
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         if self.lacks_non_member_revocation(&group)? {
             drop(group);
             self.rotate_key(topic, None)?;
@@ -105,16 +109,17 @@ impl Transaction<'_> {
     /// Returns true if a leave would be under a key of this user. Devices that were admitted
     /// concurrently cannot open that key, and after the leave its author cannot merge the branches.
     pub(crate) fn needs_own_key_to_leave(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (signer, group) = (self.get_signer()?, self.get_joined_group(topic)?);
+        let (signer, group) = (self.get_signer()?, self.groups.get_joined_group(topic)?);
         Ok(!group.has_membership_key_of_other_user(signer.as_local())
-            || self.lacks_member_revocation(&group)?
+            || self.user_logs.lacks_member_revocation(self.get_user_id()?, &group)?
             || self.lacks_non_member_revocation(&group)?)
     }
 
     fn lacks_non_member_revocation(&self, group: &Group) -> Result<bool, Error> {
-        let logs = self.list_revoking_logs(group.iter_granted_users())?;
+        let logs =
+            self.user_logs.list_revoking_logs(self.get_user_id()?, group.iter_granted_users())?;
         let is_key_current =
-            self.memory.is_synced(group.id()) && self.memory.revocation_order.precedes_keys(group);
+            self.memory.is_synced(group.id()) && self.user_logs.precedes_keys(group);
         Ok((!is_key_current && self.has_revoking_stranger(group)?)
             || logs.iter().any(|log| group.lacks_former_revocation(log)))
     }
@@ -124,10 +129,12 @@ impl Transaction<'_> {
     fn has_revoking_stranger(&self, group: &Group) -> Result<bool, Error> {
         let known_users =
             BTreeSet::from_iter(group.iter_granted_users().chain([self.get_user_id()?]));
-        let query = "SELECT user FROM revoking_users";
-        for user in self.gate.query_all(query, [], |row| row.get(0).map(UserId))? {
+        for user in self.user_logs.list_users()? {
             if !known_users.contains(&user)
-                && self.find_known_log(user)?.is_some_and(|log| log.has_exclusions())
+                && self
+                    .user_logs
+                    .find_known_log(self.memory.contact.as_deref(), user)?
+                    .is_some_and(|log| log.has_exclusions())
             {
                 return Ok(true);
             }
@@ -151,8 +158,8 @@ impl Transaction<'_> {
     /// Returns true if the user is a member and the group has not admitted this device. No notice
     /// changes that, or a false one would keep a reset from the group, or end the wait.
     fn awaits_admission(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (user, group) = (self.get_user_id()?, self.get_joined_group(topic)?);
-        Ok(!self.is_live_in(topic)?
+        let (user, group) = (self.get_user_id()?, self.groups.get_joined_group(topic)?);
+        Ok(!self.groups.is_live_in(topic)?
             && !self.memory.is_revoked()
             && group.get_current_view().find_member(user).is_some())
     }
@@ -161,7 +168,8 @@ impl Transaction<'_> {
     /// true in that case: the group does not have this device or has dropped its user, or the log has
     /// no live device or voids the user's grants.
     pub fn delegate_log_delivery(&mut self, topic: Topic) -> Result<bool, Error> {
-        let (log, group) = (self.get_signer()?.contact.log.clone(), self.get_joined_group(topic)?);
+        let (log, group) =
+            (self.get_signer()?.contact.log.clone(), self.groups.get_joined_group(topic)?);
         let is_pending = self.awaits_admission(topic)?;
         // A readmission would bring back the devices that a dropped user has revoked since.
         let is_stranded = match group.find_dropped_user(log.user_id()) {
@@ -186,7 +194,7 @@ impl Transaction<'_> {
                     self.request_lookup(topic, &inbox)?;
                 }
             }
-            let known = self.find_revoking_log(author.user)?;
+            let known = self.user_logs.find_revoking_log(author.user)?;
             for device in known.iter().flat_map(UserLog::iter_live_devices) {
                 if self.memory.log_delegates.insert((topic, device.id)) {
                     self.send_notice(&device.keys, &notice)?;
@@ -200,8 +208,9 @@ impl Transaction<'_> {
     /// it. Its sender may know no later member.
     pub fn forward_log(&mut self, log: &UserLog) -> Result<(), Error> {
         let (own_user, notice) = (self.get_user_id()?, Notice::UserLog(log.clone()));
-        for (topic, standing) in self.list_epoch_ranges()? {
-            let group = if standing.last_epoch.is_some() { self.find_group(topic)? } else { None };
+        for (topic, standing) in self.groups.list_epoch_ranges()? {
+            let group =
+                if standing.last_epoch.is_some() { self.groups.find_group(topic)? } else { None };
             let Some(group) = group.filter(|group| group.lacks_log_entries(log)) else { continue };
             for entry in group.list_introducers() {
                 if ![own_user, log.user_id()].contains(&entry.author.user) {
@@ -210,24 +219,6 @@ impl Transaction<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Returns true if the stored log of another member has entries that `group` lacks, or that of a
-    /// dropped user a revocation. A concurrent readmission would share the current key with its devices.
-    pub fn lacks_member_revocation(&mut self, group: &Group) -> Result<bool, Error> {
-        if self.memory.groups_with_current_logs.contains(&group.id()) {
-            return Ok(false);
-        }
-        let is_missing = |log: &UserLog| {
-            group.lacks_log_entries(log)
-                || (group.lacks_former_revocation(log)
-                    && group.find_dropped_user(log.user_id()).is_some())
-        };
-        if self.list_revoking_logs(group.iter_granted_users())?.iter().any(is_missing) {
-            return Ok(true);
-        }
-        self.memory.groups_with_current_logs.insert(group.id());
-        Ok(false)
     }
 
     /// Schedules the key that opens concurrent branches to each other's devices. Returns true if it is due.
@@ -239,7 +230,7 @@ impl Transaction<'_> {
         if is_due || (has_wait_ended && self.has_review(topic)?) {
             self.memory.groups_with_work.insert(topic);
         }
-        duty.map_or(Ok(()), |_| self.require_rotation(topic))?;
+        duty.map_or(Ok(()), |_| self.groups.require_rotation(topic))?;
         Ok(is_due)
     }
 
@@ -252,8 +243,8 @@ impl Transaction<'_> {
     /// first compares with relays, which fetches the merging key of an earlier turn.
     pub fn poll_merges(&mut self, elapsed: Duration) -> Result<(), Error> {
         for topic in self.memory.merge_schedule.advance(elapsed) {
-            if let Some(group) = self.find_group(topic)?
-                && self.is_live_in(topic)?
+            if let Some(group) = self.groups.find_group(topic)?
+                && self.groups.is_live_in(topic)?
             {
                 if self.schedule_merge(&group)? {
                     self.request_fresh_sync(topic);
@@ -267,8 +258,8 @@ impl Transaction<'_> {
 
     /// Makes a merge of `topic` due now, because a file reaches devices that no other member's key does.
     pub fn expedite_merge(&mut self, topic: Topic) -> Result<(), Error> {
-        if self.is_live_in(topic)? {
-            let group = self.get_joined_group(topic)?;
+        if self.groups.is_live_in(topic)? {
+            let group = self.groups.get_joined_group(topic)?;
             self.schedule_merge(&group)?;
             self.memory.merge_schedule.end_timer(topic);
         }
@@ -287,12 +278,14 @@ impl Transaction<'_> {
 
     pub(crate) fn rotate_if_due(&mut self, topic: Topic) -> Result<(), Error> {
         // Only relays can show whether an exclusion by this device needs a merging key.
-        self.gate.execute(
-            "UPDATE groups SET needs_rotation = 0 WHERE topic = ? AND needs_rotation
-             AND (? OR topic NOT IN (SELECT topic FROM reviews WHERE is_local))",
-            (topic.0, self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly),
-        )?;
-        let result = match self.is_live_in(topic)? {
+        if self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly
+            || !self
+                .gate
+                .has_row("SELECT 1 FROM reviews WHERE topic = ? AND is_local", [topic.0])?
+        {
+            self.groups.clear_required_rotation(topic)?;
+        }
+        let result = match self.groups.is_live_in(topic)? {
             true => self.rotate_if_due_for_members(topic),
             false => self.rotate_for_readmission(topic),
         };
@@ -307,10 +300,11 @@ impl Transaction<'_> {
         if self.delegate_log_delivery(topic)? {
             return Ok(());
         }
-        let duty = self.get_joined_group(topic).and_then(|group| self.find_merge_duty(&group))?;
+        let duty =
+            self.groups.get_joined_group(topic).and_then(|group| self.find_merge_duty(&group))?;
         let is_merge_due = self.memory.merge_schedule.update(topic, duty.as_ref());
         if duty.is_some() && !is_merge_due {
-            self.require_rotation(topic)?;
+            self.groups.require_rotation(topic)?;
         }
         if is_merge_due {
             // The devices that the key reaches may have keys that this one lacks.
@@ -323,12 +317,12 @@ impl Transaction<'_> {
     }
 
     fn rotate_for_readmission(&mut self, topic: Topic) -> Result<(), Error> {
-        let group = self.find_group(topic)?;
+        let group = self.groups.find_group(topic)?;
         if !group.map_or(Ok(false), |group| self.can_readmit_itself(&group))? {
             return Ok(());
         }
         match self.memory.get_sync_progress(topic) {
-            SyncProgress::FilesOnly => self.require_rotation(topic),
+            SyncProgress::FilesOnly => self.groups.require_rotation(topic),
             _ => self.rotate_key(topic, None),
         }
     }
@@ -345,7 +339,7 @@ impl Transaction<'_> {
         topic: Topic,
         predicate: impl FnOnce(&Group, LocalDevice, &mut dyn FnMut(EventId) -> u32) -> bool,
     ) -> Result<bool, Error> {
-        let (Ok(signer), Some(group)) = (self.get_signer(), self.find_group(topic)?) else {
+        let (Ok(signer), Some(group)) = (self.get_signer(), self.groups.find_group(topic)?) else {
             return Ok(false);
         };
         let mut failure = None;
@@ -357,23 +351,5 @@ impl Transaction<'_> {
                 .unwrap_or(0)
         });
         failure.map_or(Ok(result), Err)
-    }
-
-    /// Lists the stored logs of `users`. Of the own user, it lists only those that its log has no room for.
-    pub(crate) fn list_revoking_logs(
-        &self,
-        users: impl Iterator<Item = UserId>,
-    ) -> Result<Vec<UserLog>, Error> {
-        let (own_user, mut logs) = (self.get_user_id()?, Vec::new());
-        let has_displaced_logs = self.gate.has_row("SELECT 1 FROM displaced_logs", [])?;
-        for user in users {
-            if user != own_user {
-                logs.extend(self.find_revoking_log(user)?);
-            }
-            if has_displaced_logs {
-                logs.extend(self.list_displaced_logs(user)?);
-            }
-        }
-        Ok(logs)
     }
 }

@@ -7,8 +7,8 @@ use hoska_base::model::GroupId;
 use hoska_group::{Group, UserId};
 use hoska_wire::{Envelope, EventId, Topic};
 
-use super::unopened_events::{self, BlockingEvent};
 use crate::Engine;
+use crate::groups::unopened_events::{self, BlockingEvent};
 use crate::transaction::Transaction;
 
 impl Engine {
@@ -16,7 +16,7 @@ impl Engine {
     /// admin, and ignores the keys that are not among the group's `unopened_keys` any more.
     pub fn dismiss_keys(&mut self, group_id: GroupId, keys: &[EventId]) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.get_joined_group(group_id)?;
+            transaction.groups.get_joined_group(group_id)?;
             let (mut blocking_keys, keys) =
                 (transaction.list_blocking_keys(group_id)?, BTreeSet::from_iter(keys));
             blocking_keys.retain(|id| keys.contains(id));
@@ -44,14 +44,17 @@ impl Transaction<'_> {
 
     /// Lists the keys of [`Self::list_blocking_events`] by ID, if this device is live.
     pub fn list_blocking_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
-        let events =
-            if self.is_live_in(topic)? { self.list_blocking_events(topic)? } else { Vec::new() };
+        let events = if self.groups.is_live_in(topic)? {
+            self.list_blocking_events(topic)?
+        } else {
+            Vec::new()
+        };
         Ok(BTreeSet::from_iter(events.iter().map(|event| event.key_id)).into_iter().collect())
     }
 
     /// Records the proof of the control event `envelope`, which this device cannot apply now.
-    pub(super) fn record_unopened_event(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        let Some(group) = self.find_group(envelope.topic())? else { return Ok(()) };
+    pub(crate) fn record_unopened_event(&mut self, envelope: &Envelope) -> Result<(), Error> {
+        let Some(group) = self.groups.find_group(envelope.topic())? else { return Ok(()) };
         // The events under a key may have arrived before the create event, and the key only now.
         if envelope.key_seal().is_some() {
             unopened_events::record_held_events(&self.gate, &group, vec![envelope.id()])?;
@@ -67,7 +70,7 @@ impl Transaction<'_> {
 
     /// Judges the unopened events of `group`, and takes the revocations that they and the announcements
     /// show. Both bind what this device seals next.
-    pub(super) fn evaluate_unopened_events(&mut self, group: &Group) -> Result<(), Error> {
+    pub(crate) fn evaluate_unopened_events(&mut self, group: &Group) -> Result<(), Error> {
         let query = "SELECT user FROM deferred_ratifications WHERE topic = ?";
         let deferred_users =
             self.gate.query_all(query, [group.id().0], |row| row.get(0).map(UserId))?;

@@ -1,15 +1,12 @@
 //! The processor of create, key and membership events.
 
-use std::sync::Arc;
-
 use hoska_gate::{Candidate, Condition, Ready};
-use hoska_group::{Action, Author, ControlEvent, ControlKey, Group, Notice, Rejection, SharedKey};
-use hoska_wire::{Envelope, EventId, Topic, codec};
+use hoska_group::{Action, Author, ControlEvent, ControlKey, Notice, Rejection, SharedKey};
+use hoska_wire::{Envelope, EventId, Topic};
 
-use super::unopened_events;
 use crate::events::ConditionKind;
 use crate::events::discarded_events;
-use crate::events::records::Annotation;
+use crate::groups::unopened_events;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -22,7 +19,7 @@ impl Transaction<'_> {
         envelope: &Envelope,
     ) -> Result<(), Error> {
         self.recheck_announced_key(envelope.topic(), envelope.id())?;
-        let Some(control_key) = self.find_control_key(envelope)? else {
+        let Some(control_key) = self.keyring.find_control_key(envelope)? else {
             let condition =
                 Condition { id: envelope.id(), condition_kind: ConditionKind::CONTROL_KEY };
             self.recheck_reactivation(envelope.topic())?;
@@ -55,7 +52,7 @@ impl Transaction<'_> {
         let Some(ready) = self.gate.check(candidate, envelope.header().iter_dependencies())? else {
             return self.record_unopened_event(envelope);
         };
-        let group = self.find_group(envelope.topic())?;
+        let group = self.groups.find_group(envelope.topic())?;
         let Some(control_key) = group.and_then(|group| group.get_control_key(key_id).cloned())
         else {
             return self.reject_control(ready.into(), Rejection::InvalidDependency(key_id));
@@ -80,10 +77,14 @@ impl Transaction<'_> {
 
     /// Adds the control keys that `event` holds to the keyring, unless their events are applied.
     pub fn add_held_keys(&mut self, topic: Topic, event: &ControlEvent) -> Result<(), Error> {
-        let group = self.find_group(topic)?;
+        let group = self.groups.find_group(topic)?;
         for (key_id, control_key) in event.held_keys() {
             if !group.as_ref().is_some_and(|group| group.contains(*key_id)) {
-                self.add_candidate(*key_id, &SharedKey::Control(control_key.clone()))?;
+                self.keyring.add_candidate(
+                    &mut self.gate,
+                    *key_id,
+                    &SharedKey::Control(control_key.clone()),
+                )?;
             }
         }
         Ok(())
@@ -102,19 +103,18 @@ impl Transaction<'_> {
         if let Err(rejection) = self.update_group(topic, event)? {
             return self.reject_control(ready.into(), rejection);
         }
-        self.gate.settle(ready, &codec::encode(&Annotation::Control { control_key }))?;
-        let sequence = self.gate.get_counts().last_sequence;
-        self.gate.execute("INSERT INTO control_events VALUES (?, ?)", (topic.0, sequence))?;
+        let sequence = self.groups.settle_event(&mut self.gate, ready, control_key)?;
         self.buckets.edit_bucket(envelope)?.last_sequence = sequence;
-        self.delete_control_candidates(id)?;
-        self.close_invitations(id)?;
+        self.keyring.delete_control_candidates(id)?;
+        self.invitations.close_invitations(&mut self.memory.changes, id)?;
         // Anyone can copy a commitment into a key that is rejected, so only an applied one counts.
         if let Some(seal) = envelope.key_seal().filter(|_| event.has_invitees()) {
-            self.close_invitations(EventId(seal.control_commitment))?;
+            self.invitations
+                .close_invitations(&mut self.memory.changes, EventId(seal.control_commitment))?;
         }
         self.clear_blockers(topic, id)?;
         self.forget_unopened_event(topic, id)?;
-        if self.is_pending_in(topic)? {
+        if self.groups.is_pending_in(topic)? {
             self.recheck_reactivation(topic)?;
         }
         if event.is_grant() || id.0 == topic.0 {
@@ -138,34 +138,27 @@ impl Transaction<'_> {
         topic: Topic,
         event: &ControlEvent,
     ) -> Result<Result<(), Rejection>, Error> {
-        let Some(mut group) = self.find_group(topic)? else {
-            let group = match Group::from_create(event) {
-                Ok(group) => group,
-                Err(rejection) => return Ok(Err(rejection)),
-            };
+        let change = self.groups.apply_event(topic, event)?;
+        if let Some(group) = &change.created_group {
             let key_ids = self.gate.list_condition_kind_roots(topic, ConditionKind::CONTROL_KEY)?;
-            unopened_events::record_held_events(&self.gate, &group, key_ids)?;
+            unopened_events::record_held_events(&self.gate, group, key_ids)?;
             if self.gate.get_counts().expired > 0 {
                 discarded_events::request_events(&mut self.gate, &mut self.buckets, topic)?;
             }
-            self.memory.groups.put(topic, Arc::new(group));
-            self.changed_groups.insert(topic);
-            return Ok(Ok(()));
-        };
-        // With the cache's reference gone, the group changes in place instead of being copied.
-        self.memory.groups.pop(&topic);
-        let change_count = group.count_changes();
-        let verdict = Arc::make_mut(&mut group).apply(event);
-        if group.count_changes() != change_count {
-            self.changed_groups.insert(topic);
-            self.memory.groups_with_current_logs.remove(&topic);
-        } else if group.list_heads().len() > 1 || self.memory.merge_schedule.is_first_wait(topic) {
-            // A key that is concurrent with a cutoff can be that of a message which it lists, and a
-            // review can wait for a merging key.
+        }
+        if change.has_new_view {
+            self.user_logs.forget_comparison(topic);
+        }
+        // A key that is concurrent with a cutoff can be that of a message which it lists, and a
+        // review can wait for a merging key.
+        if change.created_group.is_some()
+            || change.has_new_view
+            || change.is_forked
+            || self.memory.merge_schedule.is_first_wait(topic)
+        {
             self.changed_groups.insert(topic);
         }
-        self.memory.groups.put(topic, group);
-        Ok(verdict)
+        Ok(change.verdict)
     }
 
     fn forget_unopened_event(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
@@ -174,7 +167,7 @@ impl Transaction<'_> {
     }
 
     fn reject_control(&mut self, candidate: Candidate, rejection: Rejection) -> Result<(), Error> {
-        self.close_invitations(candidate.event().id)?;
+        self.invitations.close_invitations(&mut self.memory.changes, candidate.event().id)?;
         self.clear_blockers(candidate.event().topic, candidate.event().id)?;
         self.forget_unopened_event(candidate.event().topic, candidate.event().id)?;
         Ok(self.gate.reject(candidate, &rejection.to_string())?)
@@ -183,7 +176,7 @@ impl Transaction<'_> {
     /// A device whose link is concurrent with a grant of its user may have applied a removal and
     /// stopped syncing. Neither author knew both events, so the members that do invite it.
     fn invite_concurrent_devices(&mut self, topic: Topic, id: EventId) -> Result<(), Error> {
-        let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author()) else {
+        let (Some(group), Some(own)) = (self.groups.find_group(topic)?, self.get_author()) else {
             return Ok(());
         };
         for (entry, key_id) in group.list_uninvited_devices(id) {
@@ -197,7 +190,7 @@ impl Transaction<'_> {
 
     /// Lists the user's other devices that are live in a group that this device has joined.
     fn list_live_siblings(&mut self, topic: Topic) -> Result<Vec<Author>, Error> {
-        let (Some(own), true) = (self.get_author(), self.is_live_in(topic)?) else {
+        let (Some(own), true) = (self.get_author(), self.groups.is_live_in(topic)?) else {
             return Ok(Vec::new());
         };
         let log = self.get_signer()?.contact.log.clone();
@@ -207,7 +200,7 @@ impl Transaction<'_> {
             .map(|device| Author { user: own.user, device: device.id })
             .collect();
         if !siblings.is_empty() {
-            let group = self.get_joined_group(topic)?;
+            let group = self.groups.get_joined_group(topic)?;
             siblings.retain(|&sibling| group.is_live(sibling));
         }
         Ok(siblings)
@@ -221,10 +214,10 @@ impl Transaction<'_> {
         key_id: EventId,
         siblings: &[Author],
     ) -> Result<(), Error> {
-        if siblings.is_empty() || self.find_verified_secret(key_id)?.is_none() {
+        if siblings.is_empty() || self.keyring.find_verified_secret(key_id)?.is_none() {
             return Ok(());
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         let Some(key) = group.get_key_view(key_id) else { return Ok(()) };
         for &sibling in siblings {
             if key.view.find_index(sibling).is_none() {

@@ -13,7 +13,6 @@ use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
 use crate::membership::gaps::{list_members_with_gaps, summarize_gaps};
 use crate::membership::late::list_provisionally_marked_devices;
-use crate::membership::reverted_removals::may_be_reverted;
 use crate::messages::composition_table::has_composition;
 use crate::outbox::blocker_reports::report_outbox_blocker;
 use crate::outbox::counts::count_outbox;
@@ -52,7 +51,7 @@ impl Engine {
     pub fn list_groups(&mut self) -> Result<Vec<GroupSummary>, Error> {
         self.transact(|transaction| {
             let mut summaries = Vec::new();
-            for (topic, _) in transaction.list_epoch_ranges()? {
+            for (topic, _) in transaction.groups.list_epoch_ranges()? {
                 if !transaction.is_deleted_group(topic)? {
                     summaries.push(transaction.get_summary(topic)?);
                 }
@@ -82,7 +81,7 @@ impl Engine {
     /// Returns a group with its live members.
     pub fn get_group(&mut self, group_id: GroupId) -> Result<GroupDetails, Error> {
         self.transact(|transaction| {
-            let group = transaction.get_joined_group(group_id)?;
+            let group = transaction.groups.get_joined_group(group_id)?;
             let (summary, own_user) =
                 (transaction.get_summary(group_id)?, transaction.get_user_id()?);
             // A user that cannot open its removal is still in its own view.
@@ -175,10 +174,10 @@ impl Transaction<'_> {
         if self.find_blocker(topic)? == Some(BlockerKind::Dropped) {
             return Ok(Membership::Dropped);
         }
-        if self.is_live_in(topic)? {
+        if self.groups.is_live_in(topic)? {
             return Ok(Membership::Member);
         }
-        let group = self.get_joined_group(topic)?;
+        let group = self.groups.get_joined_group(topic)?;
         Ok(match group.get_current_view().find_member(self.get_user_id()?) {
             None => Membership::Removed,
             Some(_) if self.memory.is_revoked() => Membership::DeviceRevoked,
@@ -192,7 +191,7 @@ impl Transaction<'_> {
         }
         let membership = self.get_membership(topic)?;
         let (is_closed, needs_upgrade) = (
-            self.is_closed(topic)?,
+            self.groups.is_closed(topic)?,
             self.find_blocker(topic)? == Some(BlockerKind::UpgradeRequired),
         );
         let (urgent_count, has_composition) =
@@ -203,8 +202,10 @@ impl Transaction<'_> {
             Membership::Member => summarize_gaps(self, topic)?,
             _ => (0, false),
         };
+        let row =
+            self.groups.find_row(topic)?.ok_or_else(|| Error::from_unknown_id("group", topic))?;
         // The check loads the group, which a list must not do for all.
-        let may_be_blocked = self.has_outbox_entries(topic)? || may_be_reverted(&self.gate, topic)?;
+        let may_be_blocked = self.has_outbox_entries(topic)? || row.may_be_reverted;
         let sealing_blocker = match may_be_blocked {
             true => report_outbox_blocker(self, topic)?,
             false => self.describe_blocker(topic)?,
@@ -212,31 +213,25 @@ impl Transaction<'_> {
         let totals = self.buckets.sum_topic(topic)?;
         let (unread_count, last_sequence) =
             totals.ok_or_else(|| Error::from_unknown_id("group", topic))?;
-        let query =
-            "SELECT name, is_direct, read_sequence, dropped_count FROM groups WHERE topic = ?";
-        let summary = self.gate.query_optional(query, [topic.0], |row| {
-            let (name, direct, read_sequence, dropped_count) = row.try_into()?;
-            Ok(GroupSummary {
-                group_id: topic,
-                name,
-                direct,
-                is_member: membership == Membership::Member,
-                membership,
-                is_closed,
-                needs_upgrade,
-                dropped_count: if membership == Membership::Member { dropped_count } else { 0 },
-                restored_count,
-                absence_count,
-                has_absence,
-                sealing_blocker,
-                unread_count,
-                urgent_count,
-                has_composition,
-                outbox,
-                last_sequence,
-                read_sequence,
-            })
-        })?;
-        summary.ok_or_else(|| Error::from_unknown_id("group", topic))
+        Ok(GroupSummary {
+            group_id: topic,
+            name: self.groups.find_name(topic)?.unwrap_or_default(),
+            direct: row.is_direct,
+            is_member: membership == Membership::Member,
+            membership,
+            is_closed,
+            needs_upgrade,
+            dropped_count: if membership == Membership::Member { row.dropped_count } else { 0 },
+            restored_count,
+            absence_count,
+            has_absence,
+            sealing_blocker,
+            unread_count,
+            urgent_count,
+            has_composition,
+            outbox,
+            last_sequence,
+            read_sequence: row.read_sequence,
+        })
     }
 }

@@ -25,8 +25,8 @@ impl Transaction<'_> {
     /// Returns why this device lacks a part of the group although nobody has removed it. Sealing
     /// needs more; see [`Self::find_sealing_blocker`].
     pub fn find_blocker(&mut self, topic: Topic) -> Result<Option<BlockerKind>, Error> {
-        if !self.is_live_in(topic)?
-            && let (Some(group), Some(own)) = (self.find_group(topic)?, self.get_author())
+        if !self.groups.is_live_in(topic)?
+            && let (Some(group), Some(own)) = (self.groups.find_group(topic)?, self.get_author())
             && !self.memory.is_revoked()
             && group.find_dropped_user(own.user).is_some()
         {
@@ -34,7 +34,7 @@ impl Transaction<'_> {
         }
         match self.list_blockers(topic)?.first() {
             Some(&(blocker, ..)) => Ok(Some(blocker)),
-            None => Ok(self.is_pending_in(topic)?.then_some(BlockerKind::Pending)),
+            None => Ok(self.groups.is_pending_in(topic)?.then_some(BlockerKind::Pending)),
         }
     }
 
@@ -57,7 +57,7 @@ impl Transaction<'_> {
         blockers.extend(self.list_stored_blockers(topic)?);
         let events = self.list_blocking_events(topic)?.into_iter();
         let signers = BTreeSet::from_iter(events.filter(|it| it.is_cause).map(|it| it.signer));
-        if !signers.is_empty() && self.is_live_in(topic)? {
+        if !signers.is_empty() && self.groups.is_live_in(topic)? {
             let describe = |it: Author| (BlockerKind::UnopenedKey, it.user, Some(it.device));
             blockers.extend(signers.into_iter().map(describe));
         }
@@ -68,7 +68,7 @@ impl Transaction<'_> {
         let query = "SELECT device, kind, id FROM send_blockers WHERE topic = ? ORDER BY kind";
         let rows: Vec<([u8; 32], u8, [u8; 32])> =
             self.gate.query_all(query, [topic.0], |row| row.try_into())?;
-        let group = if rows.is_empty() { None } else { self.find_group(topic)? };
+        let group = if rows.is_empty() { None } else { self.groups.find_group(topic)? };
         // A device that knows its own exclusion needs no other reason.
         let own = self.get_author().filter(|_| !self.memory.is_revoked());
         let group = group.filter(|group| {
@@ -114,7 +114,7 @@ impl Transaction<'_> {
         cause: EventId,
         sender: DeviceKeys,
     ) -> Result<(), Error> {
-        let group = self.find_group(topic)?;
+        let group = self.groups.find_group(topic)?;
         // In the inboxes of earlier builds, the create event withdraws the sender's notice.
         if cause.0 == topic.0 {
             let delete = "DELETE FROM send_blockers WHERE topic = ? AND device = ? AND kind = ?";
@@ -166,7 +166,7 @@ impl Transaction<'_> {
         envelope: &Envelope,
         control_key: &ControlKey,
     ) -> Result<(), Error> {
-        let Some(group) = self.find_group(envelope.topic())? else { return Ok(()) };
+        let Some(group) = self.groups.find_group(envelope.topic())? else { return Ok(()) };
         let find_keys = |author| Some(group.get_current_view().find_entry(author)?.keys);
         authenticate_unsupported(envelope, control_key, find_keys).map_or(Ok(()), |author| {
             self.add_blocker(group.id(), author.device, UNSUPPORTED, envelope.id(), true)
