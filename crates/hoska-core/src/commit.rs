@@ -150,7 +150,7 @@ impl Engine {
         let groups_with_work = self.memory.groups_with_work.clone();
         let groups_awaiting_lookups = self.memory.groups_awaiting_lookups.clone();
         let (change_count, upload_number) =
-            (self.connection.total_changes(), self.memory.last_upload_number);
+            (self.connection.total_changes(), self.upload_state.get_last_number());
         let is_unmeasured =
             record.as_ref().is_some_and(|record| self.reserve.defer_measurement(record.get_size()));
         let mut output = None;
@@ -159,7 +159,7 @@ impl Engine {
         if has_written && self.migration == Migration::Committed {
             // A replay selects records by sequence, and cannot seal the same acknowledgment again.
             let is_replayable = self.get_feed_sequence() > gate.get_counts().last_sequence
-                && self.memory.last_upload_number == upload_number;
+                && self.upload_state.get_last_number() == upload_number;
             let record = record.filter(|_| is_replayable && !self.reserve.space.is_low());
             result = result.and_then(|()| self.make_durable(record, is_unmeasured));
         }
@@ -241,6 +241,7 @@ impl Engine {
             self.gate.begin(&self.connection)?,
             &mut self.memory,
             &mut self.group_caches,
+            &mut self.upload_state,
             &self.network,
         );
         transaction.is_space_short = self.reserve.space.is_short();
@@ -306,7 +307,11 @@ impl Engine {
     pub(crate) fn replay_records(&mut self) -> Result<(), Error> {
         self.gate.reload(&self.connection)?;
         // Beside an older backup, a record can have a message that still needs its acknowledgment.
-        self.run_in_savepoint(true, |transaction| transaction.load_upload_number(), &mut None)?;
+        self.run_in_savepoint(
+            true,
+            |transaction| transaction.uploads.load_upload_number(),
+            &mut None,
+        )?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
             self.run_in_savepoint(
                 true,

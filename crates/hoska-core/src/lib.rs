@@ -3,16 +3,20 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `events` | From an envelope, through the gate, to an outcome; digests, imports and repair |
-//! | `groups` | Each group's view and keys |
-//! | `outbox` | From a call to signed events in the upload queue |
+//! | `events` | Layer 1: stored events, digests, imports and tombstones |
+//! | `groups` | Layer 2: each group's view and keys, and the users' logs |
+//! | `outbox` | Layer 3: sends, drafts and the upload queue |
+//! | `ingest` | From an envelope, through the gate, to an outcome; requests for what is missing |
+//! | `sealing` | From a call to signed events in the outbox |
+//! | `keys` | When this device makes, requests or waits for a key |
 //! | `membership` | Additions, removals, and what stands after an exclusion |
 //! | `identity` | The user's devices |
 //! | `messages` | Messages, files, read state and unsent input |
+//! | `queries`, `transfer` | Reads that combine several modules; export and import |
 //! | `device_core` | The order of calls, commits and network steps |
 //! | `transaction` | One atomic operation |
 //! | `memory` | What outlasts a transaction |
-//! | `sync_clock` | The age of the rounds on which sealing rests |
+//! | `sync_clock`, `suspensions` | The age of the rounds on which sealing rests, and the gaps that void them |
 //! | `commit` | How an operation becomes durable |
 //! | `sync_store` | What the sync protocol calls |
 //! | `backup` | Encrypted copies of the store |
@@ -39,6 +43,7 @@ mod paging;
 mod queries;
 mod row_cache;
 mod rows;
+mod sealing;
 mod staging;
 mod storage;
 mod suspensions;
@@ -73,6 +78,7 @@ pub use self::environment::Environment;
 use self::group_commit::SyncState;
 use self::groups::GroupCaches;
 use self::memory::Memory;
+use self::outbox::uploads::UploadState;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 use hoska_base::model::Sequence;
@@ -98,6 +104,7 @@ pub struct Engine {
     gate: Gate,
     network: Network,
     memory: Memory,
+    upload_state: UploadState,
     group_caches: GroupCaches,
     workload: Workload,
     /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
@@ -322,6 +329,7 @@ impl Engine {
             is_spilling: true,
             small_transaction_count: 0,
             group_caches: GroupCaches::default(),
+            upload_state: UploadState::default(),
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
         if engine.migration == Migration::Opening {
@@ -332,7 +340,7 @@ impl Engine {
         engine.transact(|transaction| {
             // A full device must open.
             transaction.priority = Priority::Deletion;
-            transaction.load_upload_number()?;
+            transaction.uploads.load_upload_number()?;
             transaction.queue_migrated_files()?;
             transaction.mark_migrated_urgent_messages()?;
             transaction.load_blocked_groups()?;

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_group::{Contact, DeviceId, DeviceSecrets, RecoveryInbox, SiblingInbox, SyncProgress};
-use hoska_wire::frame::Refusal;
 use hoska_wire::{EventId, ShortId, Topic};
 use lru::LruCache;
 
@@ -16,9 +15,10 @@ use crate::Environment;
 use crate::groups::merge_schedule::MergeSchedule;
 use crate::ingest::repair::AnswerLog;
 use crate::membership::batches::ChangeBatches;
-use crate::outbox::evidence::{RatificationWaits, SyncEvidence};
+use crate::outbox::uploads::SaveConditions;
+use crate::sealing::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
-use hoska_sync::store::{Changes, SyncTime, UploadPosition};
+use hoska_sync::store::{Changes, SyncTime};
 
 const MAX_DENIED_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
@@ -86,10 +86,6 @@ pub struct Memory {
     pub request_delay: Option<Duration>,
     /// The connected time until the next timeout of an unconfirmed grant.
     pub confirmation_delay: Option<Duration>,
-    pub last_upload_number: u64,
-    /// The uploads without a receipt whose latest refusal pauses their class. The publisher's limit
-    /// on retained batches bounds their number.
-    pub blocking_uploads: BTreeMap<UploadPosition, Refusal>,
     pub answer_log: AnswerLog,
     /// See [`hoska_sync::store::SyncStore::record_denied_events`].
     pub denied_ids: LruCache<ShortId, ()>,
@@ -140,8 +136,6 @@ impl Memory {
             rotation_delay: None,
             request_delay: None,
             confirmation_delay: None,
-            last_upload_number: 0,
-            blocking_uploads: BTreeMap::new(),
             answer_log: AnswerLog::default(),
             denied_ids,
             is_serving_peers: false,
@@ -155,6 +149,13 @@ impl Memory {
         self.log_delegates.clear();
         self.may_have_unconfirmed_grants = true;
         self.answer_log.clear();
+    }
+
+    pub fn get_save_conditions(&self) -> SaveConditions<'_> {
+        SaveConditions {
+            unix_seconds: self.environment.get_unix_seconds(),
+            confirmed_topics: &self.confirmed_topics,
+        }
     }
 
     pub fn is_recovery_inbox(&self, topic: Topic) -> bool {

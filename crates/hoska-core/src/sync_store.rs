@@ -39,7 +39,9 @@ impl SyncStore for Engine {
     }
 
     fn take_changes(&mut self) -> Changes {
-        std::mem::take(&mut self.memory.changes)
+        let mut changes = std::mem::take(&mut self.memory.changes);
+        changes.has_new_uploads |= self.upload_state.take_new_uploads_flag();
+        changes
     }
 
     fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error> {
@@ -62,11 +64,11 @@ impl SyncStore for Engine {
     }
 
     fn has_chunk_receipts(&mut self, topic: Topic) -> Result<bool, Error> {
-        self.transact(|transaction| transaction.has_chunk_receipts(topic))
+        self.transact(|transaction| transaction.uploads.has_chunk_receipts(topic))
     }
 
     fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
-        self.transact(|transaction| transaction.discard_lost_receipts(relay, ids))
+        self.transact(|transaction| transaction.uploads.discard_lost_receipts(relay, ids))
     }
 
     fn has_unexpired_import(
@@ -94,7 +96,7 @@ impl SyncStore for Engine {
         listed_epochs: &[ExpiredEpoch],
     ) -> Result<(), Error> {
         self.transact(|transaction| {
-            transaction.discard_expired_receipts(page)?;
+            transaction.uploads.discard_expired_receipts(page)?;
             transaction.retention.record_tombstones(topic, page, listed_epochs)
         })
     }
@@ -311,7 +313,8 @@ impl SyncStore for Engine {
 
     fn filter_unqueued(&mut self, ids: Vec<EventId>) -> Result<Vec<EventId>, Error> {
         self.transact(|transaction| {
-            let get_unqueued = |id| transaction.is_upload_queued(id).map(|it| (!it).then_some(id));
+            let get_unqueued =
+                |id| transaction.uploads.is_upload_queued(id).map(|it| (!it).then_some(id));
             ids.into_iter().map(get_unqueued).filter_map(Result::transpose).collect()
         })
     }
@@ -320,7 +323,11 @@ impl SyncStore for Engine {
         self.transact(|transaction| {
             for report in reports {
                 for &position in &report.positions {
-                    transaction.record_upload(position, report)?;
+                    transaction.uploads.record_upload(
+                        position,
+                        report,
+                        transaction.memory.get_save_conditions(),
+                    )?;
                 }
             }
             transaction.record_relay_contact()?;

@@ -1,11 +1,10 @@
 //! One atomic operation on the store, with the caches that last as long as it does.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use hoska_gate::Batch;
 use hoska_group::Author;
-use hoska_wire::{Network, RelayId, Topic};
+use hoska_wire::{Network, Topic};
 
 use crate::events::buckets::Buckets;
 use crate::events::chains::Chains;
@@ -22,11 +21,14 @@ use crate::memory::Memory;
 use crate::messages::acknowledgments::AcknowledgmentQueue;
 use crate::messages::duplicates::Block;
 use crate::messages::verifier::Verifier;
+use crate::outbox::deferred_events::DeferredEvents;
+use crate::outbox::operations::Operations;
+use crate::outbox::uploads::{UploadState, Uploads};
 use crate::row_cache::RowCache;
 use hoska_base::Error;
 use hoska_store::reserve::Priority;
 
-/// A gate batch with the device's own tables. The modules of the engine each add their methods.
+/// A gate batch with the owners of the lower layers' tables. The modules above those add their methods.
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub records: Records<'a>,
@@ -39,11 +41,10 @@ pub struct Transaction<'a> {
     pub keyring: Keyring<'a>,
     pub user_logs: UserLogs<'a>,
     pub invitations: Invitations<'a>,
+    pub operations: Operations<'a>,
+    pub uploads: Uploads<'a>,
+    pub deferred_events: DeferredEvents<'a>,
     pub memory: &'a mut Memory,
-    network: &'a Network,
-    listed_relays: OnceCell<BTreeSet<RelayId>>,
-    /// The number of the last upload that an earlier transaction has queued.
-    pub previous_upload_number: u64,
     /// How much of a full disk's reserve the transaction may use.
     pub priority: Priority,
     /// Whether a large batch may not fit on the disk.
@@ -66,11 +67,11 @@ impl<'a> Transaction<'a> {
         gate: Batch<'a>,
         memory: &'a mut Memory,
         caches: &'a mut GroupCaches,
+        upload_state: &'a mut UploadState,
         network: &'a Network,
     ) -> Self {
         memory.advance_clock();
         Self {
-            previous_upload_number: memory.last_upload_number,
             verifier: Verifier::new(memory.environment.platform.get_thread_pool()),
             records: Records::new(*gate),
             buckets: Buckets::new(*gate),
@@ -82,10 +83,11 @@ impl<'a> Transaction<'a> {
             keyring: Keyring::new(*gate, &mut caches.keys),
             user_logs: UserLogs::new(*gate, &mut caches.logs),
             invitations: Invitations::new(*gate),
+            operations: Operations::new(*gate),
+            uploads: Uploads::new(*gate, upload_state, network),
+            deferred_events: DeferredEvents::new(*gate),
             gate,
             memory,
-            network,
-            listed_relays: OnceCell::new(),
             priority: Priority::Essential,
             is_space_short: false,
             draft_blocks: RowCache::default(),
@@ -95,22 +97,6 @@ impl<'a> Transaction<'a> {
             checked_groups: BTreeSet::new(),
             late_authors: BTreeSet::new(),
         }
-    }
-
-    /// Returns the relays of the current directory, whose receipts alone count.
-    pub fn get_listed_relays(&self) -> &BTreeSet<RelayId> {
-        self.listed_relays.get_or_init(|| {
-            let relays = self.find_directory().into_iter().flat_map(|it| &it.relays);
-            relays.map(|relay| relay.id).collect()
-        })
-    }
-
-    pub fn find_directory(&self) -> Option<&hoska_wire::Directory> {
-        self.network.verify_directory().ok()
-    }
-
-    pub fn has_retention(&self) -> bool {
-        self.network.has_retention()
     }
 
     /// Writes everything that the operation has deferred.
@@ -135,7 +121,7 @@ impl<'a> Transaction<'a> {
         mut self,
         check: impl FnOnce(Priority) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.save_waiting_operations()?;
+        self.uploads.save_waiting_operations(self.memory.get_save_conditions())?;
         self.finish_exclusion_delivery()?;
         self.track_delivered_logs()?;
         let confirmation_delay = self.confirm_saved_invitations()?;

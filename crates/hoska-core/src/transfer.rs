@@ -9,7 +9,7 @@ use crate::Engine;
 use crate::events::admission::Source;
 use crate::events::imports::find_first_new_epochs;
 use crate::events::records::parse_envelope;
-use crate::outbox::permit::Timing;
+use crate::sealing::permit::Timing;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{ImportCounts, Sequence};

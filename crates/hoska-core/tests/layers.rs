@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// The modules that own their tables and state, from the lowest upward. All others are above them.
-const LAYERS: [&str; 4] = ["rows", "row_cache", "events", "groups"];
+const LAYERS: [&str; 5] = ["rows", "row_cache", "events", "groups", "outbox"];
 
 /// What only a `Platform` may use.
 const SYSTEM_INTERFACES: [&str; 9] = [
@@ -105,14 +105,18 @@ fn table_of_a_layer_has_one_writer_and_no_reader_outside_that_layer() {
         for table in list_written(code) {
             table_count += 1;
             for (module, code) in modules.iter().filter(|(module, _)| *module != owner) {
-                assert!(!list_written(code).contains(table), "{module} writes {table} of {owner}");
+                let is_owner = is_within(module, owner) || is_within(owner, module);
+                assert!(
+                    is_owner || !list_written(code).contains(table),
+                    "{module} writes {table} of {owner}"
+                );
                 let is_reader = list_tables(code, &["FROM", "JOIN"]).contains(table);
                 let may_read = find_layer(module) == find_layer(owner);
                 assert!(may_read || !is_reader, "{module} reads {table} of {owner}");
             }
         }
     }
-    assert!(table_count >= 20, "the search has found only {table_count} tables");
+    assert!(table_count >= 28, "the search has found only {table_count} tables");
 }
 
 #[test]

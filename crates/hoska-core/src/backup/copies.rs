@@ -3,15 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use const_format::formatcp;
-use hoska_wire::{EventId, Topic};
 use rand::RngExt;
 use rusqlite::Connection;
 
 use crate::Engine;
 use crate::commit::Migration;
-use crate::outbox::operation_states::IS_QUEUED;
-use hoska_base::model::{DeviceId, OperationId, Sequence};
+use hoska_base::model::{DeviceId, Sequence};
 use hoska_base::{Error, ErrorCategory};
 use hoska_store::reserve::{Priority, Reserve};
 use hoska_store::{DataDirectory, database};
@@ -135,20 +132,18 @@ impl Engine {
             if link_delay.is_some_and(|delay| delay <= MAX_LINK_DELAY_SECONDS) {
                 return Ok(false);
             }
-            let query = formatcp!(
-                "SELECT id, topic, event_id FROM operations WHERE (event_id IS NOT NULL OR draft IS NOT NULL)
-                 AND position <= ifnull((SELECT min(position) FROM operations WHERE {IS_QUEUED}), position)
-                 ORDER BY position DESC LIMIT ?"
-            );
-            let rows: Vec<(_, _, Option<_>)> =
-                transaction.gate.query_all(query, [MAX_COMPARED_SEND_COUNT], |row| row.try_into())?;
+            let rows =
+                transaction.operations.list_sends_up_to_first_draft(MAX_COMPARED_SEND_COUNT)?;
             let mut is_copy = false;
             for (id, topic, event_id) in rows {
                 let sent_at_seconds = match event_id {
-                    None => Some(transaction.get_draft(OperationId(id))?.1.sent_at_seconds),
+                    None => Some(transaction.operations.get_draft(id)?.1.sent_at_seconds),
                     Some(event_id) => {
-                        let message = transaction.find_message(Topic(topic), EventId(event_id));
-                        transaction.skip_damaged(message)?.flatten().map(|it| it.body.sent_at_seconds)
+                        let message = transaction.find_message(topic, event_id);
+                        transaction
+                            .skip_damaged(message)?
+                            .flatten()
+                            .map(|it| it.body.sent_at_seconds)
                     }
                 };
                 if sent_at_seconds >= Some(created_seconds) {

@@ -6,7 +6,7 @@ use hoska_group::{
 };
 
 use crate::Engine;
-use crate::outbox::permit::{Subject, Timing};
+use crate::sealing::permit::{Subject, Timing};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::DeviceId;

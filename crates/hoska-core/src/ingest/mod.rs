@@ -53,7 +53,7 @@ impl Transaction<'_> {
     pub fn admit(&mut self, envelope: Envelope, source: Source) -> Result<bool, Error> {
         let candidate = offer_event(&mut self.gate, &mut self.buckets, &envelope, source)?;
         if candidate.is_none() && repair_duplicate(&mut self.gate, &self.records, &envelope)? {
-            self.resume_uploads(envelope.id())?;
+            self.uploads.resume_uploads(envelope.id())?;
         }
         if envelope.key_seal().is_some() {
             self.process_wraps(&envelope, candidate.is_none())?;

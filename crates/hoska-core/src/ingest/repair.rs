@@ -218,12 +218,12 @@ impl Transaction<'_> {
                     };
                     // One upload serves every requester.
                     if group.contains(envelope.header().key_id().unwrap_or(id))
-                        && !self.is_upload_queued(id)?
+                        && !self.uploads.is_upload_queued(id)?
                         && !self.unverified_imports.is_unverified_import(id)?
                         && self.memory.answer_log.record_answer(now, (own, id, false))
                         && self.complete_key(envelope.clone())?.is_complete()
                     {
-                        self.queue_lost_upload(&envelope)?;
+                        self.uploads.queue_lost_upload(&envelope)?;
                     }
                 }
             }

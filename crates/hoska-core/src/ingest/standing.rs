@@ -178,7 +178,9 @@ impl Transaction<'_> {
         }
         // The change may have ended a block.
         if self.has_outbox_entries(topic)?
-            || (is_live && (self.has_queued_removals(topic)? || self.has_queued_keyrings(topic)?))
+            || (is_live
+                && (self.has_queued_removals(topic)?
+                    || self.deferred_events.has_queued_keyrings(topic)?))
         {
             self.memory.groups_with_work.insert(topic);
         }

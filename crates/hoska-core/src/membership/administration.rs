@@ -5,7 +5,7 @@ use hoska_group::Contact;
 use super::queued_changes::QueuedChange;
 use crate::membership::admission::Admission;
 use crate::membership::reverted_removals::list_reverted_removals;
-use crate::outbox::permit::{SealPermit, Subject, Timing};
+use crate::sealing::permit::{SealPermit, Subject, Timing};
 use crate::transaction::Transaction;
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;

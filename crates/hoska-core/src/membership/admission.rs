@@ -169,7 +169,7 @@ impl Transaction<'_> {
         for invitation in &invitations {
             let recipient = unchecked.get(&invitation.topic());
             if let Some(&recipient) = recipient {
-                self.withhold_invitation(topic, recipient, invitation)?;
+                self.deferred_events.withhold_invitation(topic, recipient, invitation.id())?;
             }
             // A device that joined now would invite the others before their lookups have ended.
             let awaits_others = recipient.is_none() && (is_creation || admission.awaits_lookups());

@@ -117,10 +117,9 @@ impl Transaction<'_> {
         let Some(batch) = self.memory.change_batches.batches.get(&(topic, kind)) else {
             return Ok(false);
         };
-        let query = "SELECT 1 FROM uploads WHERE id = ? AND relays IS NULL";
         Ok(self.memory.is_connected()
-            && self.gate.has_row(query, [batch.previous_key.0])?
-            && !self.has_queued_drafts(topic)?)
+            && self.uploads.awaits_first_answer(batch.previous_key)?
+            && !self.operations.has_drafts(topic)?)
     }
 
     /// Returns true if queued changes of `kind` wait for their batch.

@@ -28,8 +28,8 @@ impl BindingStore for Engine {
             let rows = transaction.gate.query_all(query, [], |row| row.try_into())?;
             let to_event = |(id, topic, epoch)| {
                 let (id, topic) = (EventId(id), Topic(topic));
-                let may_publish = !transaction.is_upload_queued(id)?
-                    && !transaction.has_required_uploads(topic)?
+                let may_publish = !transaction.uploads.is_upload_queued(id)?
+                    && !transaction.uploads.has_required_uploads(topic)?
                     && !transaction.unverified_imports.is_unverified_import(id)?;
                 Ok(UnboundEvent { id, topic, epoch, may_publish })
             };
@@ -82,11 +82,11 @@ impl Transaction<'_> {
     /// Makes the revocations and resets that are being delivered wait for the control events that
     /// this transaction has queued. Those include the notices with the user's log.
     pub(crate) fn track_new_log_events(&mut self) -> Result<(), Error> {
-        if self.memory.last_upload_number == self.previous_upload_number {
+        if self.uploads.count_new_uploads() == 0 {
             return Ok(());
         }
         for position in list_unlisted_exclusions(&self.gate)? {
-            for id in self.list_new_control_uploads()? {
+            for id in self.uploads.list_new_control_uploads()? {
                 let Some(envelope) = self.records.find_envelope(id)? else { continue };
                 insert_event(&self.gate, position, id, envelope.topic(), envelope.header().epoch)?;
                 self.memory.changes.has_unbound_events = true;

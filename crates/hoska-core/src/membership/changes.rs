@@ -9,7 +9,7 @@ use super::queued_changes::QueuedChange;
 use crate::events::ConditionKind;
 use crate::membership::admission::Admission;
 use crate::membership::reverted_removals::list_reverted_removals;
-use crate::outbox::permit::{SealPermit, Subject, Timing, allows_queuing};
+use crate::sealing::permit::{SealPermit, Subject, Timing, allows_queuing};
 use crate::transaction::Transaction;
 use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;

@@ -7,17 +7,15 @@
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
-use const_format::formatcp;
-use hoska_group::{Contact, DeviceId, MAX_MEMBERS, NoticeItem, Role, UserId};
+use hoska_group::{Contact, MAX_MEMBERS, NoticeItem, Role, UserId};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Serialize};
 
 use super::batches::{ChangeKind, MAX_BATCH_USER_COUNT};
 use crate::Engine;
 use crate::membership::admission::Admission;
-use crate::outbox::operation_states::IS_QUEUED;
-use crate::outbox::permit::{SealPermit, Subject, Timing};
-use crate::outbox::restored_drafts::WAS_CANCELLED;
+use crate::sealing::permit::{SealPermit, Subject, Timing};
+use crate::sealing::restored_drafts::WAS_CANCELLED;
 use crate::transaction::Transaction;
 use hoska_base::model::{BlockerKind, SealingBlocker};
 use hoska_base::{Error, model};
@@ -235,8 +233,7 @@ impl Transaction<'_> {
         topic: Topic,
         id: model::OperationId,
     ) -> Result<Vec<UserId>, Error> {
-        let query = formatcp!("SELECT position FROM operations WHERE id = ? AND {IS_QUEUED}");
-        let position: Option<i64> = self.gate.query_optional(query, [id.0], |row| row.get(0))?;
+        let position = self.operations.find_queued_position(id)?;
         let (own_user, mut users) = (self.get_user_id()?, Vec::new());
         let group = self.groups.get_joined_group(topic)?;
         let Some(position) = position else { return Ok(users) };
@@ -278,33 +275,15 @@ impl Transaction<'_> {
         let Some(first) = entries.find(|entry| entry.error.is_none() && has_user(entry)) else {
             return Ok(());
         };
-        let query = formatcp!(
-            "SELECT position - 1 FROM operations WHERE topic = ? AND {IS_QUEUED} AND position > ?
-             ORDER BY position"
-        );
-        let parameters = (topic.0, first.after_operation);
-        let Some(base): Option<i64> =
-            self.gate.query_optional(query, parameters, |row| row.get(0))?
-        else {
-            return Ok(());
-        };
-        let offset = self.get_last_operation_position()? - base;
-        let update = formatcp!(
-            "UPDATE operations SET position = position + ?1
-             WHERE topic = ?2 AND {IS_QUEUED} AND position > ?3 AND position <= ?4"
-        );
-        self.gate.execute(update, (offset, topic.0, base, last_position))?;
+        let moved =
+            self.operations.move_drafts_to_end(topic, first.after_operation, last_position)?;
+        let Some((base, offset)) = moved else { return Ok(()) };
         let update = "UPDATE queued_changes
                       SET after_operation = min(max(after_operation, ?1) + ?2, ?3)
                       WHERE topic = ?4 AND position >= ?5";
-        let new_last_position = self.get_last_operation_position()?;
+        let new_last_position = self.operations.get_last_operation_position()?;
         self.gate.execute(update, (base, offset, new_last_position, topic.0, first.position))?;
         Ok(())
-    }
-
-    pub fn get_last_operation_position(&self) -> Result<i64, Error> {
-        let query = "SELECT ifnull(max(position), 0) FROM operations";
-        Ok(self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0))
     }
 
     /// Fails every queued change, which may have been cancelled or have failed since. Call it on a
@@ -636,8 +615,10 @@ impl Transaction<'_> {
     /// Like [`Self::update_invitee_inboxes`], for every group.
     pub(crate) fn load_invitee_inboxes(&mut self) -> Result<(), Error> {
         self.memory.invitee_inboxes.clear();
-        let query = "SELECT topic FROM queued_changes WHERE error IS NULL UNION SELECT topic FROM queued_keyrings";
-        let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        let query = "SELECT topic FROM queued_changes WHERE error IS NULL";
+        let mut topics =
+            BTreeSet::from_iter(self.gate.query_all(query, [], |row| row.get(0).map(Topic))?);
+        topics.extend(self.deferred_events.list_keyring_topics()?);
         topics.into_iter().try_for_each(|topic| self.update_invitee_inboxes(topic))
     }
 
@@ -645,8 +626,7 @@ impl Transaction<'_> {
     pub(crate) fn update_invitee_inboxes(&mut self, topic: Topic) -> Result<(), Error> {
         let grants = self.list_queued_grants(topic)?;
         let devices = grants.iter().flat_map(|(contact, _)| contact.log.iter_live_devices());
-        let query = "SELECT device FROM queued_keyrings WHERE topic = ?";
-        let mut ids = self.gate.query_all(query, [topic.0], |row| row.get(0).map(DeviceId))?;
+        let mut ids = self.deferred_events.list_keyring_devices(topic)?;
         ids.retain(|&id| self.memory.contact.as_ref().is_some_and(|own| own.log.is_live(id)));
         ids.extend(devices.map(|device| device.id));
         let inboxes = BTreeSet::from_iter(ids.iter().map(|id| id.derive_inbox_topic()));
@@ -737,14 +717,16 @@ impl Transaction<'_> {
         error: Option<&str>,
     ) -> Result<(), Error> {
         let heads = codec::encode(&self.groups.get_joined_group(topic)?.list_heads());
-        let insert = formatcp!(
+        let insert =
             "INSERT INTO queued_changes (topic, after_operation, change, heads, error, call_time)
-             VALUES (?1, (SELECT ifnull(max(position), 0) FROM operations WHERE topic = ?1 AND {IS_QUEUED}),
-                     ?2, ?3, ?4, ?5)"
-        );
+                      VALUES (?, ?, ?, ?, ?, ?)";
+        let after_operation = self.operations.find_last_draft_position(topic)?.unwrap_or(0);
         let now = (self.memory.environment.clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
         let call_time = now.as_nanos() as i64;
-        self.gate.execute(insert, (topic.0, codec::encode(change), heads, error, call_time))?;
+        self.gate.execute(
+            insert,
+            (topic.0, after_operation, codec::encode(change), heads, error, call_time),
+        )?;
         Ok(())
     }
 

@@ -142,12 +142,16 @@ impl Transaction<'_> {
                 self.record_removed_invitee(topic, user)?;
             }
         }
-        let query = "SELECT topic FROM own_grants WHERE user = ?1 AND (?2 OR topic IN
-                     (SELECT topic FROM unsaved_grants WHERE user = ?1
-                      UNION SELECT topic FROM withheld_invitations WHERE user = ?1))";
-        for topic in self.gate.query_all(query, (user.0, is_live), |row| row.get(0).map(Topic))? {
+        let query = "SELECT topic, topic IN (SELECT topic FROM unsaved_grants WHERE user = ?1)
+                     FROM own_grants WHERE user = ?1";
+        for (topic, is_unsaved) in
+            self.gate.query_all(query, [user.0], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
+        {
             if group.is_none_or(|it| it == topic)
                 && !known_groups.contains(&topic)
+                && (is_live
+                    || is_unsaved
+                    || self.deferred_events.list_withheld_users(topic)?.contains(&user))
                 && user != self.get_user_id()?
             {
                 let update = "UPDATE own_grants SET is_removed = 1 WHERE user = ? AND topic = ?";
@@ -167,10 +171,11 @@ impl Transaction<'_> {
         previous: &UserLog,
         log: &UserLog,
     ) -> Result<(), Error> {
-        let query = "SELECT 1 FROM unsaved_grants UNION ALL SELECT 1 FROM withheld_invitations";
+        let has_unsaved_grants = self.gate.has_row("SELECT 1 FROM unsaved_grants", [])?
+            || self.deferred_events.has_any_withheld_invitation()?;
         let new_devices = log.devices().iter().filter(|it| previous.find_device(it.id).is_none());
         for device in previous.iter_live_devices().chain(new_devices) {
-            if !log.is_live(device.id) && self.gate.has_row(query, [])? {
+            if !log.is_live(device.id) && has_unsaved_grants {
                 let insert = "INSERT OR IGNORE INTO unsynced_former_siblings VALUES (?)";
                 self.gate.execute(insert, [device.id.0])?;
                 self.memory.groups_with_work.insert(self.memory.get_inbox());

@@ -3,11 +3,9 @@
 //! Only the word of a live device counts, so removing a member that lies ends its effect. A removal
 //! fails drafts, so only a member who could have made one is believed. Any other only blocks sealing.
 
-use const_format::formatcp;
 use hoska_group::{DeviceId, DeviceKeys, Group, RemovalReport, UserId};
 use hoska_wire::{Topic, codec};
 
-use crate::outbox::operation_states::{FAILED, IS_QUEUED, QUEUED};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::Membership;
@@ -93,18 +91,9 @@ impl Transaction<'_> {
         // Only a plain grant shows that the removal has stood. A readmission has a restoration too.
         let grant_count = group.count_plain_grants(self.get_user_id()?) as u32;
         if membership == Membership::Removed {
-            let insert = formatcp!(
-                "REPLACE INTO revivable_drafts
-                 SELECT topic, id, ? FROM operations WHERE topic = ? AND {IS_QUEUED}"
-            );
-            self.gate.execute(insert, (grant_count, topic.0))?;
+            self.operations.mark_drafts_revivable(topic, grant_count)?;
         } else if matches!(membership, Membership::Member | Membership::Dropped) {
-            let update = formatcp!(
-                "UPDATE operations SET state = {QUEUED}, error = NULL WHERE state = {FAILED}
-                 AND id IN (SELECT id FROM revivable_drafts WHERE topic = ? AND grant_count >= ?)"
-            );
-            self.gate.execute(update, (topic.0, grant_count))?;
-            self.gate.execute("DELETE FROM revivable_drafts WHERE topic = ?", [topic.0])?;
+            self.operations.requeue_revivable_drafts(topic, grant_count)?;
         }
         Ok(())
     }

@@ -37,9 +37,7 @@ impl Transaction<'_> {
                 || self.memory.change_batches.has_changes(topic, ChangeKind::Removal))
             && !self.memory.changes.stale_topics.contains(&topic)
             && (self.has_outbox_entries(topic)?
-                || self
-                    .gate
-                    .has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?);
+                || self.deferred_events.has_queued_invitations(topic)?);
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
         self.memory.history_deadlines.remove(&topic);
         // It counts as unsaved until a sync, because newer members may need a merging key to open it.

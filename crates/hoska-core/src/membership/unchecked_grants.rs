@@ -3,8 +3,8 @@
 //! Until a first lookup has ended, the user's invitations stay out of the upload queue, and relays
 //! do not make the group ready to seal. An export or a LAN peer needs no relay, and waits for none.
 
-use hoska_group::{Author, DeviceId, RevocationInbox, UserId};
-use hoska_wire::{Envelope, EventId, Topic, codec};
+use hoska_group::{Author, RevocationInbox, UserId};
+use hoska_wire::{Topic, codec};
 
 use super::lookup_states::LookupState;
 use crate::Engine;
@@ -165,19 +165,6 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(crate) fn withhold_invitation(
-        &mut self,
-        topic: Topic,
-        recipient: Author,
-        invitation: &Envelope,
-    ) -> Result<(), Error> {
-        self.gate.execute(
-            "INSERT INTO withheld_invitations VALUES (?, ?, ?, ?)",
-            (recipient.user.0, topic.0, invitation.id().0, recipient.device.0),
-        )?;
-        Ok(())
-    }
-
     /// A revoked device gets no invitation, so it does not learn the ID of a group that is new to it.
     fn finish_grant(&mut self, topic: Topic, user: UserId) -> Result<(), Error> {
         let group = self.groups.get_joined_group(topic)?;
@@ -191,11 +178,7 @@ impl Transaction<'_> {
             self.groups.require_rotation(topic)?;
             self.memory.groups_with_work.insert(topic);
         }
-        let invitations = self.gate.query_all(
-            "DELETE FROM withheld_invitations WHERE user = ? AND topic = ? RETURNING id, device",
-            (user.0, topic.0),
-            |row| Ok((EventId(row.get(0)?), DeviceId(row.get(1)?))),
-        )?;
+        let invitations = self.deferred_events.take_withheld_invitations(topic, user)?;
         for (id, device) in invitations {
             if let Some(log) = log.as_ref().filter(|log| log.is_live(device))
                 && !self.user_logs.is_revoked(log, device)?
@@ -204,7 +187,7 @@ impl Transaction<'_> {
             {
                 self.submit_invitation(topic, &invitation, true)?;
             } else {
-                self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [id.0])?;
+                self.deferred_events.delete_queued_event(id)?;
             }
         }
         Ok(())

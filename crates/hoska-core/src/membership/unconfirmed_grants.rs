@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hoska_group::{AuthorError, Group, Notice, RevocationInbox, SyncProgress, UserId, seal_notice};
+use hoska_group::{AuthorError, Group, Notice, RevocationInbox, SyncProgress, seal_notice};
 use hoska_wire::{Envelope, EventId, Topic};
 
 use crate::transaction::Transaction;
@@ -63,7 +63,7 @@ impl Transaction<'_> {
         }
         let query = "SELECT DISTINCT topic FROM unconfirmed_grants WHERE stage = ?";
         for topic in self.gate.query_all(query, [AWAITS_RECEIPTS], |row| row.get(0).map(Topic))? {
-            if !self.has_required_uploads(topic)? {
+            if !self.uploads.has_required_uploads(topic)? {
                 self.send_confirmation(topic)?;
             }
         }
@@ -118,8 +118,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         for id in self.list_unconfirmed_grants(topic, AWAITS_RECEIPTS, None)? {
-            let query = "SELECT DISTINCT user FROM withheld_invitations WHERE topic = ?";
-            let users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
+            let users = self.deferred_events.list_withheld_users(topic)?;
             let group = self.groups.get_joined_group(topic)?;
             if group.is_authored_by(id, self.memory.secrets.id())
                 && group.list_invitees(id).iter().any(|entry| users.contains(&entry.author.user))
@@ -133,12 +132,17 @@ impl Transaction<'_> {
     /// Lists the groups for which [`Self::invite_unconfirmed_users`] or
     /// [`Self::announce_unchecked_grants`] has work.
     pub(crate) fn list_groups_with_due_invitations(&self) -> Result<Vec<Topic>, Error> {
-        let query = "SELECT DISTINCT topic FROM unconfirmed_grants
-                     WHERE delay_ms IS NULL
-                     AND (stage = ? OR topic IN (SELECT topic FROM withheld_invitations))";
-        self.groups.filter_live_groups(
-            self.gate.query_all(query, [AWAITS_TURN], |row| row.get(0).map(Topic))?,
-        )
+        let query = "SELECT topic, max(stage = ?) FROM unconfirmed_grants WHERE delay_ms IS NULL GROUP BY topic";
+        let mut topics = Vec::new();
+        for (topic, awaits_turn) in self
+            .gate
+            .query_all(query, [AWAITS_TURN], |row| Ok((Topic(row.get(0)?), row.get(1)?)))?
+        {
+            if awaits_turn || self.deferred_events.has_withheld_invitations(topic)? {
+                topics.push(topic);
+            }
+        }
+        self.groups.filter_live_groups(topics)
     }
 
     /// Takes this device's turn, unless the group is not synced and a confirmation may be saved.
@@ -177,7 +181,7 @@ impl Transaction<'_> {
                 Err(AuthorError::InvalidRecipient) => continue,
                 result => result?,
             };
-            self.withhold_invitation(topic, entry.author, &invitation)?;
+            self.deferred_events.withhold_invitation(topic, entry.author, invitation.id())?;
             self.store_own_notice(&invitation)?;
             users.insert(entry.author.user);
         }

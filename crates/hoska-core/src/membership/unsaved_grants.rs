@@ -45,13 +45,23 @@ impl Transaction<'_> {
 
     /// Requests the last lookups for the grants that are saved, with their notices.
     pub fn look_up_saved_grants(&mut self) -> Result<(), Error> {
-        let update = "UPDATE unsaved_grants SET is_saved = 1 WHERE NOT is_saved
-             AND topic NOT IN (SELECT topic FROM queued_changes WHERE error IS NULL
-                 UNION SELECT topic FROM queued_invitations UNION SELECT topic FROM withheld_invitations)";
-        if self.gate.has_row("SELECT 1 FROM unsaved_grants WHERE NOT is_saved", [])?
-            && !self.gate.has_row("SELECT 1 FROM uploads WHERE is_own AND operation IS NULL", [])?
-            && self.gate.execute(update, [])? > 0
-        {
+        let query = "SELECT DISTINCT topic FROM unsaved_grants WHERE NOT is_saved
+                     AND topic NOT IN (SELECT topic FROM queued_changes WHERE error IS NULL)";
+        let topics = self.gate.query_all(query, [], |row| row.get(0).map(Topic))?;
+        if topics.is_empty() || self.uploads.has_own_control_uploads()? {
+            return Ok(());
+        }
+        let mut has_saved_grants = false;
+        for topic in topics {
+            if !self.deferred_events.has_queued_invitations(topic)?
+                && !self.deferred_events.has_withheld_invitations(topic)?
+            {
+                let update =
+                    "UPDATE unsaved_grants SET is_saved = 1 WHERE NOT is_saved AND topic = ?";
+                has_saved_grants |= self.gate.execute(update, [topic.0])? > 0;
+            }
+        }
+        if has_saved_grants {
             let insert = "INSERT OR IGNORE INTO unchecked_grants
                           SELECT user, topic, inbox, 0 FROM unsaved_grants WHERE is_saved";
             self.gate.execute(insert, [])?;
@@ -71,7 +81,7 @@ impl Transaction<'_> {
         }
         if self.has_review(topic)?
             || self.has_outbox_entries(topic)?
-            || self.has_queued_keyrings(topic)?
+            || self.deferred_events.has_queued_keyrings(topic)?
         {
             self.memory.groups_with_work.insert(topic);
         }

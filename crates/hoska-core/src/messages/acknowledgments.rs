@@ -69,11 +69,11 @@ impl Transaction<'_> {
                 ids.extend((!self.is_marked_late(id)?).then_some(id));
             }
             for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
-                let upload_number = self.memory.last_upload_number;
+                let upload_count = self.uploads.count_new_uploads();
                 self.send_notice(&recipient, &Notice::Acknowledgment { group, ids: ids.to_vec() })?;
                 // Nothing is queued for a recipient with an invalid key.
-                if self.memory.last_upload_number != upload_number {
-                    self.demote_last_notice()?;
+                if self.uploads.count_new_uploads() != upload_count {
+                    self.uploads.demote_last_notice()?;
                 }
             }
         }

@@ -5,7 +5,7 @@ use hoska_group::{Attachment, Content};
 use hoska_wire::{EventId, Topic};
 
 use crate::Engine;
-use crate::outbox::draft_identity::DraftIdentity;
+use crate::sealing::draft_identity::DraftIdentity;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{AttachmentContent, GroupId, MAX_ATTACHMENT_SIZE};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hoska_wire::{Topic, codec};
 
 use super::composition_table::{CompositionRecord, list_composition_ids};
-use crate::outbox::drafts::{check_file, check_message};
+use crate::sealing::sends::{check_file, check_message};
 use crate::transaction::Transaction;
 use crate::{Engine, check_length};
 use hoska_base::Error;
@@ -212,7 +212,7 @@ impl Engine {
         composition_id: Option<String>,
     ) -> Result<Composition, Error> {
         self.transact(|transaction| {
-            let (source, draft) = transaction.get_draft(operation_id)?;
+            let (source, draft) = transaction.operations.get_draft(operation_id)?;
             let group_id = group_id.unwrap_or(source);
             let mut record =
                 load_record(transaction, CompositionAddress { group_id, composition_id })?;
@@ -339,7 +339,7 @@ fn send_record(
         record.fields.excluded_user_ids = stored.fields.excluded_user_ids;
     }
     record.store(&transaction.gate)?;
-    let last_position = transaction.get_last_operation_position()?;
+    let last_position = transaction.operations.get_last_operation_position()?;
     let precedes_leave = excluded_user_ids.contains(&transaction.get_user_id()?);
     let operation_ids = transaction.send(destination, sends, precedes_leave)?;
     transaction.move_drafts_ahead(destination, last_position, &excluded_user_ids)?;

@@ -1,9 +1,9 @@
 //! One direct conversation per contact.
 
 use hoska_group::{Contact, Content, UserId};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::Topic;
 
-use crate::outbox::drafts::derive_file_id;
+use crate::sealing::sends::derive_file_id;
 use crate::transaction::Transaction;
 use crate::{Admission, Engine};
 use hoska_base::Error;
@@ -142,16 +142,12 @@ impl Transaction<'_> {
         id: OperationId,
         (message, file): (&NewMessage, Option<&NewFile>),
     ) -> Result<bool, Error> {
-        let query =
-            "SELECT event_id, draft IS NOT NULL FROM operations WHERE id = ? AND message_id IS ?";
-        let parameters = (id.0, file.map(|file| derive_file_id(id, file).0));
-        let content = match self.gate.query_optional(query, parameters, |row| row.try_into())? {
-            Some((_, true)) => Some(self.get_draft(id)?.1.to_content(Vec::new())),
-            Some((Some(id), false)) => {
-                self.find_message(topic, EventId(id))?.map(|it| it.body.content)
-            }
-            _ => None,
-        };
+        let content =
+            match self.operations.find_content(id, file.map(|file| derive_file_id(id, file)))? {
+                Some((_, true)) => Some(self.operations.get_draft(id)?.1.to_content(Vec::new())),
+                Some((Some(id), false)) => self.find_message(topic, id)?.map(|it| it.body.content),
+                _ => None,
+            };
         let chunks = match &content {
             Some(Content::Attachment(manifest)) => manifest.chunks.clone(),
             _ => Vec::new(),

@@ -15,9 +15,9 @@ use hoska_wire::{EventId, Topic, codec};
 
 use crate::events::records::parse_envelope;
 use crate::messages::stored::StoredMessage;
-use crate::outbox::draft_identity::DraftIdentity;
 use crate::row_cache::CachedRow;
 use crate::rows::query_decoded;
+use crate::sealing::draft_identity::DraftIdentity;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::Sequence;

@@ -14,7 +14,6 @@ use crate::Engine;
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::records::{Annotation, Position};
 use crate::messages::stored::StoredMessage;
-use crate::outbox::evidence::find_unsynced_mark;
 use crate::paging::check_limit;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -247,13 +246,13 @@ impl Transaction<'_> {
             text,
             parent: envelope.header().dependencies.first().copied(),
             after_removal: self.is_after_removal(id)?,
-            sealed_unsynced: is_own && find_unsynced_mark(&self.gate, id)?.is_some(),
+            sealed_unsynced: is_own && self.operations.find_unsynced_mark(id)?.is_some(),
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
             urgent,
             location,
             attachment,
-            operation_id: if is_own { self.find_event_operation(id)? } else { None },
+            operation_id: if is_own { self.operations.find_event_operation(id)? } else { None },
             acknowledged_by,
             recipient_count: expects_acknowledgments
                 .then(|| key.view.view.members.len() as u32 - 1),

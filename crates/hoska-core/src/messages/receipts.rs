@@ -6,7 +6,7 @@ use crate::Engine;
 use crate::messages::stored::StoredMessage;
 use crate::transaction::Transaction;
 use hoska_base::Error;
-use hoska_base::model::{GroupId, OperationId, Recipient, UserId};
+use hoska_base::model::{GroupId, Recipient, UserId};
 
 impl Engine {
     /// Lists the other users who may read a message, by ID. It must be urgent or direct, and from
@@ -44,12 +44,6 @@ impl Transaction<'_> {
                     .groups
                     .find_row(message.envelope.topic())?
                     .is_some_and(|row| row.is_direct)))
-    }
-
-    /// A restored device can receive a message of its own for which it has no operation.
-    pub(crate) fn find_event_operation(&self, id: EventId) -> Result<Option<OperationId>, Error> {
-        let query = "SELECT id FROM operations WHERE event_id = ?";
-        Ok(self.gate.query_optional(query, [id.0], |row| row.get(0).map(OperationId))?)
     }
 
     pub(crate) fn list_acknowledging_users(&self, id: EventId) -> Result<Vec<UserId>, Error> {

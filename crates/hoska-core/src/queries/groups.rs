@@ -14,8 +14,8 @@ use crate::identity::recovery::describe_excess_devices;
 use crate::membership::gaps::{list_members_with_gaps, summarize_gaps};
 use crate::membership::late::list_provisionally_marked_devices;
 use crate::messages::composition_table::has_composition;
-use crate::outbox::blocker_reports::report_outbox_blocker;
-use crate::outbox::counts::count_outbox;
+use crate::sealing::blocker_reports::report_outbox_blocker;
+use crate::sealing::counts::count_outbox;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::BlockerKind;
@@ -197,7 +197,7 @@ impl Transaction<'_> {
         let (urgent_count, has_composition) =
             (self.count_urgent_marks(topic)?, has_composition(&self.gate, topic)?);
         let restored_count = self.count_restored_requests(topic)?;
-        let outbox = count_outbox(&self.gate, topic)?;
+        let outbox = count_outbox(self, topic)?;
         let (absence_count, has_absence) = match membership {
             Membership::Member => summarize_gaps(self, topic)?,
             _ => (0, false),

@@ -2,4 +2,5 @@
 
 mod feed;
 mod groups;
+mod operations;
 mod status;

@@ -1,12 +1,10 @@
 //! The states of events, and what held events wait for.
 
-use const_format::formatcp;
 use hoska_gate::{Condition, Outcome, State};
 use hoska_wire::{EventId, Topic};
 
 use crate::Engine;
 use crate::events::ConditionKind;
-use crate::outbox::operation_states::{IS_UNSAVED, QUEUED};
 use crate::paging::check_limit;
 use crate::transaction::Transaction;
 use hoska_base::Error;
@@ -27,20 +25,13 @@ impl Engine {
 
     /// Returns the counts of events by state and of outstanding work.
     pub fn get_status(&mut self) -> Result<Status, Error> {
-        let query = formatcp!(
-            "SELECT (SELECT count(*) FROM uploads WHERE is_own AND NOT has_receipts)
-             + (SELECT count(*) FROM (SELECT id FROM withheld_invitations UNION SELECT id FROM queued_invitations))
-             + (SELECT count(*) FROM queued_changes WHERE error IS NULL)
-             + (SELECT count(*) FROM undelivered_exclusions)
-             + (SELECT count(*) FROM operations WHERE {IS_UNSAVED} AND state <= {QUEUED})"
-        );
-        let (forwarded_counts, unsaved_imports, saved_imports, unmade_count) =
+        let (forwarded_counts, unsaved_imports, saved_imports, unsaved) =
             self.transact(|transaction| {
                 Ok((
                     transaction.list_forwarded_counts()?,
                     transaction.imports.count_unsaved_imports(None)?,
                     transaction.imports.count_saved_imports()?,
-                    transaction.count_unmade_events()?,
+                    transaction.count_unsaved_events()?,
                 ))
             })?;
         let counts = self.gate.get_counts();
@@ -51,11 +42,7 @@ impl Engine {
             rejected: counts.rejected,
             expired: counts.expired,
             pending: counts.pending,
-            unsaved: unmade_count
-                + self
-                    .connection
-                    .prepare_cached(query)?
-                    .query_row([], |row| row.get::<_, u64>(0))?,
+            unsaved,
             sequence: counts.last_sequence,
             carried: forwarded_counts.values().sum(),
             unsaved_imports,
@@ -105,11 +92,17 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    /// Counts the keyrings and the merging keys that this device has yet to author.
-    fn count_unmade_events(&self) -> Result<u64, Error> {
+    /// Counts the own events that two relays do not have, including those that are not authored yet.
+    fn count_unsaved_events(&self) -> Result<u64, Error> {
         let list_topics = |query| self.gate.query_all(query, [], |row| row.get(0).map(Topic));
-        let keyrings = list_topics("SELECT topic FROM queued_keyrings")?;
-        let mut count = self.groups.filter_live_groups(keyrings)?.len() as u64;
+        let query = "SELECT (SELECT count(*) FROM queued_changes WHERE error IS NULL)
+                     + (SELECT count(*) FROM undelivered_exclusions)";
+        let mut count = self.gate.query_optional(query, [], |row| row.get(0))?.unwrap_or(0)
+            + self.uploads.count_unsaved()?
+            + self.deferred_events.count_events()?
+            + self.operations.count_drafts()?
+            + self.groups.filter_live_groups(self.deferred_events.list_keyring_topics()?)?.len()
+                as u64;
         for topic in list_topics("SELECT topic FROM reviews WHERE is_local")? {
             count += u64::from(self.groups.find_row(topic)?.is_some_and(|row| row.needs_rotation));
         }

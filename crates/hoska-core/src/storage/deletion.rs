@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 
-use const_format::formatcp;
 use hoska_gate::{Change, Entry};
 use hoska_group::Group;
 use hoska_wire::{Class, Envelope, EventId, Topic};
@@ -15,7 +14,6 @@ use super::MAX_SCANNED_BYTES;
 use crate::Engine;
 use crate::events::records::parse_envelope;
 use crate::messages::composition_table::has_composition;
-use crate::outbox::operation_states::{IS_UNSAVED, SEALED};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{Deletion, Membership, Sequence};
@@ -142,15 +140,12 @@ impl Transaction<'_> {
 
     /// The user could no longer find a draft once its conversation is hidden.
     fn check_conversation_deletion(&mut self, topic: Topic, is_forced: bool) -> Result<(), Error> {
-        let query = formatcp!(
-            "SELECT 1 FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state != {SEALED}"
-        );
         // A reported removal may be false. After a leave, the device is not live in either case.
         let refusal = if self.get_membership(topic)? != Membership::Removed
             || self.groups.is_live_in(topic)?
         {
             "leave the group before deleting it"
-        } else if self.gate.has_row(query, [topic.0])? {
+        } else if self.operations.has_unsent_operations(topic)? {
             "the conversation has messages that were not sent; edit or cancel them first"
         } else if !is_forced && has_composition(&self.gate, topic)? {
             "the conversation has input that was not sent; clear it, or force the deletion"
@@ -162,7 +157,7 @@ impl Transaction<'_> {
 
     /// Returns whether it has pruned any chunk.
     fn prune_file(&mut self, topic: Topic, id: EventId, max_count: usize) -> Result<bool, Error> {
-        let (unsaved_ids, mut entries) = (self.list_queued_uploads()?, Vec::new());
+        let (unsaved_ids, mut entries) = (self.uploads.list_ids()?, Vec::new());
         let manifests = self.list_manifests(topic, id)?.into_iter();
         let chunk_ids = BTreeSet::from_iter(manifests.flat_map(|manifest| manifest.chunks));
         if !chunk_ids.is_disjoint(&unsaved_ids) {
@@ -194,7 +189,7 @@ impl Transaction<'_> {
         let entries = page.into_iter().map(|entry| prune_entry(entry, topic, first_class));
         let mut entries = entries.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()?;
         if !entries.is_empty() {
-            let unsaved_ids = self.list_queued_uploads()?;
+            let unsaved_ids = self.uploads.list_ids()?;
             entries.retain(|entry| !unsaved_ids.contains(&entry.id));
         }
         self.gate.shrink_entries(&entries)?;
@@ -255,11 +250,6 @@ impl Transaction<'_> {
             self.imports.forget_imports(topic, &mut self.memory.changes)?;
         }
         Ok(waiters.last().map(|&(id, _)| DeletionCursor { last_held_id: Some(id), ..cursor }))
-    }
-
-    fn list_queued_uploads(&self) -> Result<BTreeSet<EventId>, Error> {
-        let ids = self.gate.query_all("SELECT id FROM uploads", [], |row| row.get(0).map(EventId));
-        Ok(BTreeSet::from_iter(ids?))
     }
 }
 

@@ -103,20 +103,15 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn queue_keyring(&mut self, topic: Topic, sibling: DeviceId) -> Result<(), Error> {
-        let insert = "INSERT OR IGNORE INTO queued_keyrings VALUES (?, ?)";
-        self.gate.execute(insert, (topic.0, sibling.0))?;
+        self.deferred_events.queue_keyring(topic, sibling)?;
         self.memory.groups_with_work.insert(topic);
         Ok(())
-    }
-
-    pub(crate) fn has_queued_keyrings(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.gate.has_row("SELECT 1 FROM queued_keyrings WHERE topic = ?", [topic.0])?)
     }
 
     /// Sends the keyring to the new siblings that are still live. It waits for a sync or an export,
     /// so that revoking a mistaken link before then keeps the history from that device.
     pub(crate) fn send_keyrings(&mut self, topic: Topic) -> Result<(), Error> {
-        if !self.has_queued_keyrings(topic)? {
+        if !self.deferred_events.has_queued_keyrings(topic)? {
             return Ok(());
         }
         let user = self.get_user_id()?;
@@ -129,8 +124,7 @@ impl Transaction<'_> {
                 None => Err(Error::NotSynced(topic)),
             };
         }
-        let delete = "DELETE FROM queued_keyrings WHERE topic = ? RETURNING device";
-        for device in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(DeviceId))? {
+        for device in self.deferred_events.take_keyring_devices(topic)? {
             let group = self.groups.get_joined_group(topic)?;
             self.share_keys(&group, Author { user, device }, &group.list_keys())?;
             self.update_invitee_inboxes(topic)?;
@@ -191,7 +185,7 @@ impl Transaction<'_> {
     }
 
     pub fn submit_notice(&mut self, envelope: &Envelope) -> Result<(), Error> {
-        self.queue_own_upload(envelope, None)?;
+        self.uploads.queue_own_upload(envelope, None)?;
         self.store_own_notice(envelope)
     }
 

@@ -3,19 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use const_format::formatcp;
 use hoska_group::SyncProgress;
 use hoska_wire::{Topic, codec};
 
 use super::permit::{Subject, Timing};
-use super::sealing::Sealer;
+use super::sealer::Sealer;
 use crate::membership::batches::ChangeKind;
 use crate::membership::queued_changes::QueuedChange;
-use crate::outbox::operation_states::{FAILED, IS_QUEUED};
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::BlockerKind;
-use hoska_base::model::{Membership, OperationId, SealingBlocker};
+use hoska_base::model::{Membership, SealingBlocker};
 use hoska_store::decode;
 
 /// The drafts that one transaction of pending work seals.
@@ -142,23 +140,24 @@ impl Transaction<'_> {
         let read_topics = |query| {
             self.gate.query_all(query, [], |row| row.get(0).map(Topic)).map(BTreeSet::from_iter)
         };
-        let topics = read_topics(
+        let mut topics = read_topics(
             "SELECT topic FROM queued_changes WHERE error IS NULL
-             UNION SELECT topic FROM queued_invitations UNION SELECT topic FROM restored_outboxes
-             UNION SELECT topic FROM queued_keyrings UNION SELECT topic FROM unsynced_leaves
+             UNION SELECT topic FROM unsynced_leaves
              UNION SELECT topic FROM key_requests WHERE needs_sync",
         )?;
+        topics.extend(self.deferred_events.list_queued_topics()?);
+        topics.extend(self.deferred_events.list_keyring_topics()?);
+        topics.extend(self.operations.list_restored_topics()?);
         let live_topics = read_topics(
             "SELECT topic FROM queued_removals WHERE NOT is_done
              UNION SELECT topic FROM own_grants WHERE is_removed UNION SELECT topic FROM queued_demotions",
         )?;
-        let draft_query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
         for row in self.groups.list_rows()? {
             if row.needs_rotation
                 || row.needs_recovery_entry
                 || topics.contains(&row.topic)
                 || (row.is_live() && live_topics.contains(&row.topic))
-                || self.gate.has_row(draft_query, [row.topic.0])?
+                || self.operations.has_drafts(row.topic)?
             {
                 self.memory.groups_with_work.insert(row.topic);
             }
@@ -177,11 +176,8 @@ impl Transaction<'_> {
 
     /// Fails the group's drafts, which keep their text, and its queued changes.
     pub fn fail_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
-        let update = formatcp!(
-            "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_QUEUED}"
-        );
-        self.gate.execute(update, (cause, topic.0))?;
-        self.fail_restored_drafts(topic, cause)?;
+        self.operations.fail_drafts(topic, cause)?;
+        self.operations.fail_restored_drafts(topic, cause)?;
         if self.get_membership(topic)? == Membership::Removed {
             self.cancel_queued_leaves(topic)?;
             // With an invitation, the events that admit this device are still to come.
@@ -240,17 +236,9 @@ impl Transaction<'_> {
         Ok(is_empty)
     }
 
-    pub(crate) fn has_queued_drafts(&self, topic: Topic) -> Result<bool, Error> {
-        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_QUEUED}");
-        Ok(self.gate.has_row(query, [topic.0])?)
-    }
-
     pub fn has_outbox_entries(&self, topic: Topic) -> Result<bool, Error> {
-        let query = formatcp!(
-            "SELECT 1 FROM operations WHERE topic = ?1 AND {IS_QUEUED}
-             UNION ALL SELECT 1 FROM queued_changes WHERE topic = ?1 AND error IS NULL"
-        );
-        Ok(self.gate.has_row(query, [topic.0])?)
+        let query = "SELECT 1 FROM queued_changes WHERE topic = ? AND error IS NULL";
+        Ok(self.operations.has_drafts(topic)? || self.gate.has_row(query, [topic.0])?)
     }
 
     /// Returns what keeps the first entry of the outbox queued. Without one, it returns what would keep
@@ -260,10 +248,7 @@ impl Transaction<'_> {
         topic: Topic,
         timing: Timing,
     ) -> Result<Option<SealingBlocker>, Error> {
-        let query =
-            formatcp!("SELECT min(position) FROM operations WHERE topic = ? AND {IS_QUEUED}");
-        let draft_position: Option<i64> =
-            self.gate.query_optional(query, [topic.0], |row| row.get(0))?.flatten();
+        let draft_position = self.operations.find_first_draft_position(topic)?;
         let change_position = self.find_first_change_position(topic)?;
         if change_position.is_some_and(|it| it < draft_position.unwrap_or(i64::MAX)) {
             return self.find_first_change_blocker(topic, timing);
@@ -284,12 +269,7 @@ impl Transaction<'_> {
         let max_bytes = if self.is_space_short { MAX_RESERVED_BYTES } else { MAX_SEALED_BYTES };
         let mut byte_count = 0;
         for _ in 0..MAX_SEALED_COUNT {
-            let query = formatcp!(
-                "SELECT position, ifnull(message_id, id), draft FROM operations
-                 WHERE topic = ? AND {IS_QUEUED} ORDER BY position"
-            );
-            let next: Option<(i64, [u8; 16], Vec<u8>)> =
-                self.gate.query_optional(query, [topic.0], |row| row.try_into())?;
+            let next = self.operations.find_first_draft(topic)?;
             let next_position = next.as_ref().map_or(i64::MAX, |(position, ..)| *position);
             if change_position.is_some_and(|position| position < next_position) {
                 let blocker = self.seal_first_change(topic, next_position, timing)?;
@@ -310,7 +290,7 @@ impl Transaction<'_> {
                 },
             };
             byte_count += draft.len();
-            let (id, draft) = (OperationId(id), decode(&draft)?);
+            let draft = decode(&draft)?;
             if self.adopt_sent_draft(topic, position, id, &draft)? {
                 continue;
             }

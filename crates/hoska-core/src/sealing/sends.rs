@@ -1,16 +1,14 @@
-//! The outbox: a send is a durable draft until its group's control events are known to be current.
+//! A send is a durable draft until its group's control events are known to be current.
 
-use const_format::formatcp;
 use hoska_gate::{Outcome, State};
-use hoska_group::{Attachment, Content, MAX_NAME_LENGTH};
+use hoska_group::MAX_NAME_LENGTH;
 use hoska_wire::{Class, EventId, Topic, codec};
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 
 use super::permit::{Subject, Timing};
-use super::sealing::Sealer;
+use super::sealer::Sealer;
 use crate::events::buckets::MESSAGE_CLASSES;
-use crate::outbox::operation_states::QUEUED;
+use crate::outbox::draft::Draft;
 use crate::transaction::Transaction;
 use crate::{Engine, check_length};
 use hoska_base::Error;
@@ -27,57 +25,6 @@ const FILE_ID_CONTEXT: &str = "hoska v1 file operation id";
 const FOLLOWS_LEAVE: &str =
     "the user's leave from the group is queued, and would precede the message";
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 1024;
-
-/// A send as it is stored until it is sealed.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Draft {
-    pub text: String,
-    /// The parent and its key.
-    pub parent: Option<(EventId, EventId)>,
-    pub class: Class,
-    /// The latitude and the longitude.
-    pub coordinates: Option<(f64, f64)>,
-    pub file: Option<NewFile>,
-    pub sent_at_seconds: u64,
-    /// Stored drafts are migrated by appending bytes, so new fields go last.
-    pub accuracy_meters: Option<u32>,
-}
-
-impl Draft {
-    pub fn get_parent(&self) -> Option<EventId> {
-        self.parent.map(|(id, _)| id)
-    }
-
-    pub fn is_urgent(&self) -> bool {
-        self.class == Class::Urgent
-    }
-
-    pub fn get_location(&self) -> Option<Location> {
-        let (latitude, longitude) = self.coordinates?;
-        Some(Location { latitude, longitude, accuracy_meters: self.accuracy_meters })
-    }
-
-    /// Returns the content of the message. `chunks` are the events of the file, if there is one.
-    pub fn to_content(&self, chunks: Vec<EventId>) -> Content {
-        let text = self.text.clone();
-        match (&self.file, self.get_location()) {
-            (Some(file), _) => Content::Attachment(Attachment {
-                chunks,
-                size: file.bytes.len() as u64,
-                name: file.name.clone(),
-                media_type: file.media_type.clone(),
-                caption: text,
-            }),
-            (None, Some(location)) => Content::Location(hoska_group::Location {
-                latitude_e7: (location.latitude * 1e7).round() as i32,
-                longitude_e7: (location.longitude * 1e7).round() as i32,
-                accuracy_meters: location.accuracy_meters,
-                label: text,
-            }),
-            (None, None) => Content::Text(text),
-        }
-    }
-}
 
 pub fn check_message(text: &str, location: Option<Location>) -> Result<(), Error> {
     check_length("text", text.len(), MAX_TEXT_LENGTH)?;
@@ -186,24 +133,21 @@ impl Transaction<'_> {
             let id =
                 keyed_id.unwrap_or(OperationId(first_number.wrapping_add(index).to_be_bytes()));
             operation_ids.push(id);
-            let query = "SELECT 1 FROM operations WHERE id = ?";
-            if keyed_id.is_some() && self.gate.has_row(query, [id.0])? {
+            if keyed_id.is_some() && self.operations.has_operation(id)? {
                 continue;
             }
             if let Some(refusal) = refusal {
                 return Err(Error::NotPermitted(refusal.into()));
             }
             let draft = self.build_draft(topic, message, file)?;
-            let stored_draft = (!can_seal).then(|| codec::encode(&draft));
             // Recipients cannot compare the files of two messages, and a key can be used again.
             let file_id =
                 keyed_id.zip(draft.file.as_ref()).map(|(id, file)| derive_file_id(id, file));
-            let position = self.gate.insert(
-                formatcp!(
-                    "INSERT INTO operations (id, topic, state, draft, message_id)
-                     VALUES (?, ?, {QUEUED}, ?, ?)"
-                ),
-                (id.0, topic.0, stored_draft, file_id.map(|id| id.0)),
+            let position = self.operations.insert_operation(
+                id,
+                topic,
+                (!can_seal).then_some(&draft),
+                file_id,
             )?;
             // Only a key lets a restored device repeat a send that was never queued.
             match (&mut sealer, file_id.or(keyed_id)) {
@@ -222,7 +166,7 @@ impl Transaction<'_> {
         idempotency_key: &str,
     ) -> Result<Option<OperationId>, Error> {
         let id = self.derive_operation_id(topic, idempotency_key)?;
-        Ok(self.gate.has_row("SELECT 1 FROM operations WHERE id = ?", [id.0])?.then_some(id))
+        Ok(self.operations.has_operation(id)?.then_some(id))
     }
 
     fn derive_operation_id(

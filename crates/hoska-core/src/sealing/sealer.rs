@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use const_format::formatcp;
 use hoska_group::{
     Content, Group, KeySelection, KeyUsage, MessageDraft, OperationId, open_message, seal_message,
 };
@@ -10,13 +9,12 @@ use hoska_wire::{Class, Envelope, EventId, Topic};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::drafts::Draft;
 use super::permit::SealPermit;
 use crate::events::admission::{Source, offer_event};
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::chains::Link;
 use crate::groups::keyring::{KeyAccess, ReadKey};
-use crate::outbox::operation_states::SEALED;
+use crate::outbox::draft::Draft;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -79,14 +77,11 @@ impl Transaction<'_> {
         let ReadKey { view, content_key, .. } = &*current.key;
         let envelope = seal_message(signer.as_local(), view, content_key, &message, rng)?;
         self.submit_message(&current.key, position, &envelope)?;
-        self.record_sealed_operation(position, envelope.id())?;
+        self.operations.record_sealed_operation(position, envelope.id())?;
         if sealer.permit.is_unsynced() {
-            self.memory.sync_evidence.mark_unsynced(
-                &self.gate,
-                &self.groups,
-                topic,
-                envelope.id(),
-            )?;
+            let last_sync_ms =
+                self.memory.sync_evidence.find_last_sync_time(&self.groups, topic)?;
+            self.operations.mark_unsynced(envelope.id(), last_sync_ms)?;
         }
         current.message_count += 1;
         current.next_counter = current.next_counter.saturating_add(1);
@@ -106,18 +101,6 @@ impl Transaction<'_> {
         let is_ordered = id.key_prefix() == key.view.id.key_prefix()
             || self.groups.get_joined_group(topic)?.find_message_epoch(id) <= Some(key.view.epoch);
         Ok(is_ordered.then_some(id))
-    }
-
-    pub(crate) fn record_sealed_operation(
-        &mut self,
-        position: i64,
-        event_id: EventId,
-    ) -> Result<(), Error> {
-        let update = formatcp!(
-            "UPDATE operations SET state = {SEALED}, event_id = ?, draft = NULL, error = NULL
-             WHERE position = ?"
-        );
-        Ok(self.gate.execute(update, (event_id.0, position)).map(drop)?)
     }
 
     fn select_key(
@@ -232,7 +215,7 @@ impl Transaction<'_> {
         envelope: &Envelope,
     ) -> Result<(), Error> {
         let message = open_message(envelope, &key.content_key).map_err(Error::from_corruption)?;
-        self.queue_own_upload(envelope, Some(position))?;
+        self.uploads.queue_own_upload(envelope, Some(position))?;
         match offer_event(&mut self.gate, &mut self.buckets, envelope, Source::Local)? {
             Some(candidate) => self.apply_message(candidate, envelope, key, &message),
             None => self.restore_chunk(envelope),

@@ -7,15 +7,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use const_format::formatcp;
 use hoska_store::decode;
 use hoska_wire::expiry::Tombstone;
 use hoska_wire::frame::StoreId;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, RelayId, Topic, codec};
 
-use crate::outbox::operation_states::{IS_UNSAVED, SAVED, SEALED};
-use crate::transaction::Transaction;
+use super::Uploads;
+use crate::outbox::deferred_events::DeferredEvents;
+use crate::outbox::operations::Operations;
 use hoska_base::Error;
 use hoska_sync::store::UploadPosition;
 
@@ -37,19 +37,28 @@ pub const LINK_TOPIC: Topic = {
     Topic(topic)
 };
 
-impl Transaction<'_> {
+/// What decides whether a receipt still counts.
+#[derive(Clone, Copy)]
+pub struct SaveConditions<'a> {
+    pub unix_seconds: u64,
+    /// The topics whose history, and so whose tombstones, relays have confirmed.
+    pub confirmed_topics: &'a BTreeSet<Topic>,
+}
+
+impl Uploads<'_> {
     /// Saves the operation at the position `operation` if nothing remains to be uploaded for it. If
     /// no two relays have all its events, it repeats those that two of `latest_signers` lack.
-    pub fn update_saved_state(
+    pub(super) fn update_saved_state(
         &mut self,
         operation: i64,
         latest_signers: Signers,
+        conditions: SaveConditions,
     ) -> Result<(), Error> {
         let query = "SELECT topic FROM operations WHERE position = ?1 AND NOT EXISTS
                      (SELECT 1 FROM uploads WHERE operation = ?1 AND has_receipts = 0)";
-        let topic = self.gate.query_optional(query, [operation], |row| row.get(0).map(Topic))?;
+        let topic = self.tables.query_optional(query, [operation], |row| row.get(0).map(Topic))?;
         let Some(topic) = topic else { return Ok(()) };
-        if self.discard_old_receipts(topic, operation)? {
+        if self.discard_old_receipts(topic, operation, conditions)? {
             return Ok(());
         }
         let receipts = self.list_receipts(operation)?;
@@ -61,32 +70,28 @@ impl Transaction<'_> {
         if relays.len() < SAVED_RECEIPT_COUNT {
             return self.repeat_missing_uploads(&receipts, latest_signers);
         }
-        let state = if self.has_required_uploads(topic)? {
+        let is_waiting = self.has_required_uploads(topic)?;
+        if is_waiting {
             let insert = "INSERT OR IGNORE INTO groups_awaiting_uploads VALUES (?)";
-            self.gate.execute(insert, [topic.0])?;
-            SEALED
+            self.tables.execute(insert, [topic.0])?;
         } else {
-            self.gate.execute("DELETE FROM uploads WHERE operation = ?", [operation])?;
-            SAVED
-        };
-        let update = "UPDATE operations SET state = ?, relays = ?, error = NULL WHERE position = ?";
-        Ok(self.gate.execute(update, (state, codec::encode(&relays), operation)).map(drop)?)
+            self.tables.execute("DELETE FROM uploads WHERE operation = ?", [operation])?;
+        }
+        Operations::new(self.tables).record_replicas(operation, &relays, !is_waiting)
     }
 
     /// Saves the operations that have waited for control events or invitations which are now saved
     /// or discarded.
-    pub fn save_waiting_operations(&mut self) -> Result<(), Error> {
+    pub fn save_waiting_operations(&mut self, conditions: SaveConditions) -> Result<(), Error> {
         let query = "SELECT topic FROM groups_awaiting_uploads";
-        for topic in self.gate.query_all(query, [], |row| row.get(0).map(Topic))? {
+        for topic in self.tables.query_all(query, [], |row| row.get(0).map(Topic))? {
             if self.has_required_uploads(topic)? {
                 continue;
             }
-            self.gate.execute("DELETE FROM groups_awaiting_uploads WHERE topic = ?", [topic.0])?;
-            let query = formatcp!(
-                "SELECT position FROM operations WHERE topic = ? AND {IS_UNSAVED} AND state = {SEALED}"
-            );
-            for operation in self.gate.query_all(query, [topic.0], |row| row.get(0))? {
-                self.update_saved_state(operation, Signers::new())?;
+            self.tables
+                .execute("DELETE FROM groups_awaiting_uploads WHERE topic = ?", [topic.0])?;
+            for operation in Operations::new(self.tables).list_sealed_positions(topic)? {
+                self.update_saved_state(operation, Signers::new(), conditions)?;
             }
         }
         Ok(())
@@ -98,7 +103,7 @@ impl Transaction<'_> {
                      WHERE id BETWEEN ? AND ? AND operation IS NOT NULL AND relays IS NOT NULL";
         for tombstone in page {
             let (first, last) = EventId::bound_prefix(&tombstone.id.0);
-            for position in self.gate.query_all(query, (first.0, last.0), |row| row.get(0))? {
+            for position in self.tables.query_all(query, (first.0, last.0), |row| row.get(0))? {
                 self.discard_receipts(position)?;
             }
         }
@@ -109,14 +114,14 @@ impl Transaction<'_> {
     pub fn discard_lost_receipts(&mut self, relay: RelayId, ids: &[EventId]) -> Result<(), Error> {
         let query = "SELECT position FROM uploads WHERE id = ? AND has_receipts";
         for id in ids {
-            for position in self.gate.query_all(query, [id.0], |row| row.get(0))? {
+            for position in self.tables.query_all(query, [id.0], |row| row.get(0))? {
                 let mut relays = BTreeSet::from_iter(self.load_signers(position)?.into_keys());
                 if relays.remove(&relay) && relays.len() < SAVED_RECEIPT_COUNT {
                     self.discard_receipts(position)?;
                 } else {
                     let update =
                         "UPDATE uploads SET relays = ?1 WHERE position = ?2 AND relays != ?1";
-                    self.gate.execute(update, (codec::encode(&relays), position))?;
+                    self.tables.execute(update, (codec::encode(&relays), position))?;
                 }
             }
         }
@@ -125,16 +130,20 @@ impl Transaction<'_> {
 
     /// Repeats the uploads of `operation` that relays may have deleted since their receipts, and
     /// returns whether there are any. A confirmed history includes the tombstones that would say so.
-    fn discard_old_receipts(&mut self, topic: Topic, operation: i64) -> Result<bool, Error> {
+    fn discard_old_receipts(
+        &mut self,
+        topic: Topic,
+        operation: i64,
+        conditions: SaveConditions,
+    ) -> Result<bool, Error> {
         let query = "SELECT position FROM uploads
                      WHERE operation = ? AND ifnull(abs(receipt_seconds - ?) > ?, 1)";
-        let parameters =
-            (operation, self.memory.environment.get_unix_seconds(), MAX_RECEIPT_AGE_SECONDS);
-        let positions = match self.memory.confirmed_topics.contains(&topic) {
+        let parameters = (operation, conditions.unix_seconds, MAX_RECEIPT_AGE_SECONDS);
+        let positions = match conditions.confirmed_topics.contains(&topic) {
             true => Vec::new(),
-            false => self.gate.query_all(query, parameters, |row| row.get(0))?,
+            false => self.tables.query_all(query, parameters, |row| row.get(0))?,
         };
-        if positions.is_empty() || !self.has_retention() {
+        if positions.is_empty() || !self.network.has_retention() {
             return Ok(false);
         }
         positions.into_iter().try_for_each(|position| self.discard_receipts(position))?;
@@ -142,33 +151,32 @@ impl Transaction<'_> {
     }
 
     fn discard_receipts(&mut self, position: UploadPosition) -> Result<(), Error> {
-        let update = "UPDATE operations SET relays = NULL
-                      WHERE position = (SELECT operation FROM uploads WHERE position = ?)";
-        self.gate.execute(update, [position])?;
+        Operations::new(self.tables).clear_relays(position)?;
         let update = "UPDATE uploads SET relays = NULL, receipt_seconds = NULL WHERE position = ?";
-        self.gate.execute(update, [position])?;
+        self.tables.execute(update, [position])?;
         self.repeat_upload(position)
     }
 
     /// Returns whether this device has an unsaved link, or control event or invitation of the group.
     pub fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM uploads WHERE required_by = ?1
-                     UNION ALL SELECT 1 FROM uploads WHERE required_by <= ?2
-                     UNION ALL SELECT 1 FROM queued_invitations WHERE topic = ?1
-                     UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?1";
-        Ok(self.gate.has_row(query, (topic.0, LINK_TOPIC.0))?)
+                     UNION ALL SELECT 1 FROM uploads WHERE required_by <= ?2";
+        let deferred = DeferredEvents::new(self.tables);
+        Ok(self.tables.has_row(query, (topic.0, LINK_TOPIC.0))?
+            || deferred.has_queued_invitations(topic)?
+            || deferred.has_withheld_invitations(topic)?)
     }
 
     fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {
         let query = "SELECT position FROM uploads WHERE operation = ? ORDER BY position";
-        let positions = self.gate.query_all(query, [operation], |row| row.get(0))?;
+        let positions = self.tables.query_all(query, [operation], |row| row.get(0))?;
         positions.into_iter().map(|position| Ok((position, self.load_signers(position)?))).collect()
     }
 
     /// Returns the relays of the current directory that have signed for the upload at `position`.
-    pub fn load_signers(&self, position: UploadPosition) -> Result<Signers, Error> {
+    pub(super) fn load_signers(&self, position: UploadPosition) -> Result<Signers, Error> {
         let query = "SELECT relays, store_ids FROM uploads WHERE position = ?";
-        let row = self.gate.query_optional(query, [position], |row| row.try_into())?;
+        let row = self.tables.query_optional(query, [position], |row| row.try_into())?;
         let (relays, store_ids): (Option<Vec<u8>>, Option<Vec<u8>>) = row.unwrap_or_default();
         let relays: BTreeSet<RelayId> =
             relays.as_deref().map(decode).transpose()?.unwrap_or_default();

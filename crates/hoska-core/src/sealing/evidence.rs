@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use crate::groups::state::Groups;
 use hoska_base::Error;
-use hoska_gate::Batch;
 use hoska_group::UserId;
 use hoska_sync::store::SyncTime;
-use hoska_wire::{EventId, Topic};
+use hoska_wire::Topic;
 
 /// How long a device that cannot ratify holds its drafts. It exceeds the time for which other admins
 /// leave a decision to the excluding device.
@@ -59,27 +58,15 @@ impl SyncEvidence {
         Ok(())
     }
 
-    /// Records that the message `id` in `topic` was sealed without evidence.
-    pub fn mark_unsynced(
+    /// Returns the Unix time in milliseconds of the group's last confirmed sync.
+    pub fn find_last_sync_time(
         &self,
-        batch: &Batch<'_>,
         groups: &Groups<'_>,
         topic: Topic,
-        id: EventId,
-    ) -> Result<(), Error> {
-        let Some(row) = groups.find_row(topic)? else { return Ok(()) };
-        let last_sync_ms =
-            self.unix_times.get(&topic).map(|[latest_ms, _]| *latest_ms).or(row.last_sync_ms);
-        let insert = "INSERT OR IGNORE INTO unsynced_operations VALUES (?, ?)";
-        Ok(batch.execute(insert, (id.0, last_sync_ms)).map(drop)?)
+    ) -> Result<Option<u64>, Error> {
+        let stored = groups.find_row(topic)?.and_then(|row| row.last_sync_ms);
+        Ok(self.unix_times.get(&topic).map(|[latest_ms, _]| *latest_ms).or(stored))
     }
-}
-
-/// Returns `None` unless the own message `id` was sealed without evidence, and otherwise the time of
-/// the last sync before that, if there was one.
-pub fn find_unsynced_mark(batch: &Batch<'_>, id: EventId) -> Result<Option<Option<u64>>, Error> {
-    let query = "SELECT last_sync_ms FROM unsynced_operations WHERE event_id = ?";
-    Ok(batch.query_optional(query, [id.0], |row| row.get(0))?)
 }
 
 /// The connected time for which each group's drafts wait for the ratification of dropped users.

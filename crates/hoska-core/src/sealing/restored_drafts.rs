@@ -10,20 +10,15 @@
 
 use std::time::Duration;
 
-use const_format::formatcp;
 use hoska_group::{Content, Message, NoticeItem, seal_notice};
 use hoska_wire::{Envelope, Topic, codec};
 
 use crate::messages::stored::StoredMessage;
-use crate::outbox::draft_identity::DraftIdentity;
-use crate::outbox::drafts::Draft;
-use crate::outbox::operation_states::{
-    FAILED, IS_QUEUED, IS_RESTORED, IS_UNSAVED, QUEUED, RESTORED,
-};
+use crate::outbox::draft::Draft;
+use crate::sealing::draft_identity::DraftIdentity;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::OperationId;
-use hoska_store::decode;
 use hoska_store::reserve::Priority;
 
 /// Relays confirm no history while two of them are down.
@@ -33,8 +28,6 @@ const ROLLBACK_WARNING_SECONDS: u64 = 7 * 24 * 3600;
 const WAS_ROLLED_BACK: &str = "this device was rolled back to a snapshot or copied from a disk \
     image, so it may have sent messages or added members that you had cancelled; check its recent \
     messages and the members of its groups";
-const MAY_BE_SENT: &str =
-    "it is from a backup or a copy, and may have been sent or cancelled since";
 const IS_NOT_SENT_AGAIN: &str = "send it again if the group should still get it";
 const IS_DOWNLOADING: &str = "its message has arrived, and it becomes saved once this device has \
     downloaded the file; send it again only if that download cannot finish";
@@ -46,34 +39,22 @@ impl Transaction<'_> {
     /// Takes the queued drafts out of their outboxes, and fails the changes that wait for them.
     /// Call it on a store that was just restored.
     pub fn record_restored_drafts(&mut self) -> Result<(), Error> {
-        let insert = formatcp!(
-            "INSERT OR IGNORE INTO restored_outboxes SELECT topic FROM operations WHERE {IS_QUEUED}"
-        );
-        self.gate.execute(insert, [])?;
-        let update = "UPDATE queued_changes SET error = ?
-                      WHERE error IS NULL AND topic IN restored_outboxes";
-        self.gate.execute(update, [HAS_RESTORED_DRAFTS])?;
-        // The original may have cancelled these too.
-        self.gate.execute("DELETE FROM revivable_drafts", [])?;
-        let update = formatcp!("UPDATE operations SET state = {RESTORED} WHERE {IS_QUEUED}");
-        Ok(self.gate.execute(update, []).map(drop)?)
+        self.operations.mark_drafts_restored()?;
+        let update = "UPDATE queued_changes SET error = ? WHERE error IS NULL AND topic = ?";
+        for topic in self.operations.list_restored_topics()? {
+            self.gate.execute(update, (HAS_RESTORED_DRAFTS, topic.0))?;
+        }
+        Ok(())
     }
 
     /// Counts the group's restored drafts, additions and removals that await the user's decision.
     pub fn count_restored_requests(&mut self, topic: Topic) -> Result<u64, Error> {
-        let query = formatcp!(
-            "SELECT count(*) FROM operations WHERE topic = ? AND {IS_UNSAVED}
-             AND state IN ({RESTORED}, {FAILED}) AND (state = {RESTORED} OR instr(error, ?) = 1)"
-        );
-        let draft_count: Option<u64> =
-            self.gate.query_optional(query, (topic.0, MAY_BE_SENT), |row| row.get(0))?;
-        Ok(draft_count.unwrap_or(0) + self.count_restored_changes(topic)?)
+        Ok(self.operations.count_restored_drafts(topic)? + self.count_restored_changes(topic)?)
     }
 
     /// Fails if a leave would overtake a restored draft that is still shown as queued.
     pub(crate) fn check_no_restored_drafts(&self, topic: Topic) -> Result<(), Error> {
-        let query = formatcp!("SELECT 1 FROM operations WHERE topic = ? AND {IS_RESTORED}");
-        match self.gate.has_row(query, [topic.0])? {
+        match self.operations.has_restored_drafts(topic)? {
             true => Err(Error::NotPermitted(HAS_RESTORED_DRAFTS.into())),
             false => Ok(()),
         }
@@ -85,12 +66,10 @@ impl Transaction<'_> {
         let now = self.memory.environment.get_unix_seconds();
         self.gate.execute("INSERT OR IGNORE INTO restorations VALUES (1, ?)", [now])?;
         let Some(id) = message.operation_id else { return Ok(()) };
-        let query = "SELECT position, draft FROM operations
-                     WHERE (id = ?1 OR message_id = ?1) AND topic = ?2 AND draft IS NOT NULL";
-        let row: Option<(i64, Vec<u8>)> =
-            self.gate.query_optional(query, (id.0, topic.0), |row| row.try_into())?;
-        let Some((position, draft)) = row else { return Ok(()) };
-        self.adopt_sent_draft(topic, position, id, &decode(&draft)?).map(drop)
+        let Some((position, draft)) = self.operations.find_draft_of_message(topic, id)? else {
+            return Ok(());
+        };
+        self.adopt_sent_draft(topic, position, id, &draft).map(drop)
     }
 
     /// Returns a warning if [`Self::receive_own_message`] has recently revealed a rollback or a disk image.
@@ -106,10 +85,7 @@ impl Transaction<'_> {
         // Cancelling is how the user of a full device frees the space of drafts.
         self.priority = Priority::Deletion;
         self.memory.has_erased_secret = true;
-        let delete = "DELETE FROM operations WHERE id = ? RETURNING state";
-        let was_queued =
-            self.gate.query_all(delete, [id.0], |row| row.get::<_, i8>(0))? == [QUEUED];
-        if !self.prevent_reactivation(id)? && !was_queued {
+        if !self.operations.delete_operation(id)? {
             return Ok(());
         }
         self.publish_cancellation(&NoticeItem::CancelledDraft { id, hash: hash_draft(draft) })
@@ -121,7 +97,7 @@ impl Transaction<'_> {
         self.gate.execute("UPDATE store_file SET open_count = open_count + 1", [])?;
         let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
         let envelope = seal_notice(secrets, &secrets.public_keys(), &item.to_notice(), rng)?;
-        self.queue_lost_upload(&envelope)?;
+        self.uploads.queue_lost_upload(&envelope)?;
         self.store_own_notice(&envelope)
     }
 
@@ -132,28 +108,16 @@ impl Transaction<'_> {
         id: OperationId,
         hash: [u8; 32],
     ) -> Result<(), Error> {
-        let query = "SELECT draft FROM operations WHERE id = ? AND draft IS NOT NULL";
-        if let Some(draft) =
-            self.gate.query_optional(query, [id.0], |row| row.get::<_, Vec<u8>>(0))?
-            && hash_draft(&decode(&draft)?) == hash
-        {
-            let update =
-                formatcp!("UPDATE operations SET state = {FAILED}, error = ? WHERE id = ?");
-            self.gate.execute(update, (WAS_CANCELLED, id.0))?;
-            self.prevent_reactivation(id)?;
+        if self.operations.find_draft(id)?.is_some_and(|draft| hash_draft(&draft) == hash) {
+            self.operations.fail_permanently(id, WAS_CANCELLED)?;
         }
         Ok(())
-    }
-
-    /// Keeps a void removal from queuing the failed draft `id` again. Returns whether it would have.
-    fn prevent_reactivation(&mut self, id: OperationId) -> Result<bool, Error> {
-        Ok(self.gate.execute("DELETE FROM revivable_drafts WHERE id = ?", [id.0])? > 0)
     }
 
     /// Fails the group's restored drafts once relays have confirmed its history, so that no draft
     /// is reported as failed just before its message arrives, or after [`HISTORY_TIMEOUT`].
     pub(crate) fn review_restored_drafts(&mut self, topic: Topic) -> Result<(), Error> {
-        if !self.gate.has_row("SELECT 1 FROM restored_outboxes WHERE topic = ?", [topic.0])? {
+        if !self.operations.is_restored_outbox(topic)? {
             return Ok(());
         }
         if !self.memory.is_synced(topic) {
@@ -168,26 +132,12 @@ impl Transaction<'_> {
             return Ok(());
         }
         // Store versions 2 and 3 applied a message without completing its draft.
-        let query = formatcp!(
-            "SELECT position, ifnull(message_id, id), id FROM operations
-             WHERE topic = ? AND {IS_RESTORED}"
-        );
-        let rows: Vec<(i64, _, _)> = self.gate.query_all(query, [topic.0], |row| row.try_into())?;
+        let rows = self.operations.list_restored_drafts(topic)?;
         for (position, message_id, id) in rows {
-            let (_, draft) = self.get_draft(OperationId(id))?;
-            self.adopt_sent_draft(topic, position, OperationId(message_id), &draft)?;
+            let (_, draft) = self.operations.get_draft(id)?;
+            self.adopt_sent_draft(topic, position, message_id, &draft)?;
         }
-        self.fail_restored_drafts(topic, IS_NOT_SENT_AGAIN)
-    }
-
-    /// A draft that fails is still completed if its message arrives later.
-    pub(crate) fn fail_restored_drafts(&mut self, topic: Topic, cause: &str) -> Result<(), Error> {
-        let update = formatcp!(
-            "UPDATE operations SET state = {FAILED}, error = ? WHERE topic = ? AND {IS_RESTORED}"
-        );
-        self.gate.execute(update, (format!("{MAY_BE_SENT}: {cause}"), topic.0))?;
-        self.gate.execute("DELETE FROM restored_outboxes WHERE topic = ?", [topic.0])?;
-        Ok(())
+        self.operations.fail_restored_drafts(topic, IS_NOT_SENT_AGAIN)
     }
 
     /// Completes the operation at `position` with this device's applied message of its `draft`, in
@@ -208,33 +158,25 @@ impl Transaction<'_> {
             {
                 continue;
             }
-            self.record_sealed_operation(position, copy.envelope.id())?;
+            self.operations.record_sealed_operation(position, copy.envelope.id())?;
             for chunk in &chunks {
                 self.submit_message(&copy.key, position, chunk)?;
             }
             // Only receipts make an operation saved.
-            self.queue_own_upload(&copy.envelope, Some(position))?;
+            self.uploads.queue_own_upload(&copy.envelope, Some(position))?;
             return Ok(true);
         }
-        let query = formatcp!(
-            "SELECT 1 FROM operations WHERE position = ? AND (state = {RESTORED} OR instr(error, ?) = 1)"
-        );
         Ok(!copies.is_empty()
-            && self.gate.has_row(query, (position, MAY_BE_SENT))?
+            && self.operations.is_restored_draft(position)?
             && self.adopt_sent_file(position, draft, &copies)?)
     }
 
     /// Continues [`Self::adopt_sent_file`] after chunks of this device have arrived in `topic`.
     pub fn adopt_downloaded_files(&mut self, topic: Topic) -> Result<(), Error> {
-        let query = formatcp!(
-            "SELECT position, ifnull(message_id, id), id FROM operations
-             WHERE topic = ? AND {IS_UNSAVED} AND state = {FAILED} AND instr(error, ?)"
-        );
-        let rows: Vec<(i64, _, _)> =
-            self.gate.query_all(query, (topic.0, IS_DOWNLOADING), |row| row.try_into())?;
+        let rows = self.operations.list_failed_drafts(topic, IS_DOWNLOADING)?;
         for (position, message_id, id) in rows {
-            let (_, draft) = self.get_draft(OperationId(id))?;
-            let copies = self.list_sent_copies(topic, OperationId(message_id), &draft)?;
+            let (_, draft) = self.operations.get_draft(id)?;
+            let copies = self.list_sent_copies(topic, message_id, &draft)?;
             self.adopt_sent_file(position, &draft, &copies)?;
         }
         Ok(())
@@ -259,21 +201,18 @@ impl Transaction<'_> {
                 None => cause = IS_DOWNLOADING,
                 Some(false) => {}
                 Some(true) => {
-                    self.record_sealed_operation(position, envelope.id())?;
+                    self.operations.record_sealed_operation(position, envelope.id())?;
                     for &chunk_id in &manifest.chunks {
                         let chunk = self.records.find_envelope(chunk_id)?;
                         let chunk = chunk.ok_or(Error::DamagedEvent(chunk_id))?;
-                        self.queue_own_upload(&chunk, Some(position))?;
+                        self.uploads.queue_own_upload(&chunk, Some(position))?;
                     }
-                    self.queue_own_upload(envelope, Some(position))?;
+                    self.uploads.queue_own_upload(envelope, Some(position))?;
                     return Ok(true);
                 }
             }
         }
-        let update = formatcp!(
-            "UPDATE operations SET state = {FAILED}, error = ?1 WHERE position = ?2 AND error IS NOT ?1"
-        );
-        self.gate.execute(update, (format!("{MAY_BE_SENT}: {cause}"), position))?;
+        self.operations.fail_restored_draft(position, cause)?;
         Ok(false)
     }
 

@@ -9,9 +9,9 @@
 use std::collections::BTreeSet;
 
 use hoska_group::{Authored, DeviceKeys, Notice, SyncProgress, seal_notice};
-use hoska_wire::{Envelope, EventId, Topic};
+use hoska_wire::{Envelope, Topic};
 
-use crate::outbox::saving::LINK_TOPIC;
+use crate::outbox::uploads::LINK_TOPIC;
 use crate::transaction::Transaction;
 use hoska_base::Error;
 
@@ -25,17 +25,16 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let (secrets, rng) = (&self.memory.secrets, &mut self.memory.environment.rng);
         let envelope = seal_notice(secrets, recipient, notice, rng)?;
-        self.queue_invitation_upload(LINK_TOPIC, &envelope)?;
+        self.uploads.queue_invitation_upload(LINK_TOPIC, &envelope)?;
         self.store_own_notice(&envelope)
     }
 
     /// Returns true if a new key of the group must leave its invitations to a later one. A message
     /// is then sealed without them, because relays would deliver them to a revoked device too.
     pub(crate) fn defers_invitations(&mut self, topic: Topic) -> Result<bool, Error> {
-        let query = "SELECT 1 FROM withheld_invitations WHERE topic = ?";
         Ok(!self.memory.is_synced(topic)
             || self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly
-            || self.gate.has_row(query, [topic.0])?
+            || self.deferred_events.has_withheld_invitations(topic)?
             || self.has_unchecked_invitees(topic)?)
     }
 
@@ -50,8 +49,7 @@ impl Transaction<'_> {
         if !inboxes.is_empty() {
             for notice in self.list_queued_events(envelope.topic())? {
                 if inboxes.contains(&notice.topic()) {
-                    self.gate
-                        .execute("DELETE FROM queued_invitations WHERE id = ?", [notice.id().0])?;
+                    self.deferred_events.delete_queued_event(notice.id())?;
                 }
             }
         }
@@ -61,7 +59,7 @@ impl Transaction<'_> {
     /// Makes the key that replaces the group's queued invitation notices, if their sync and lookups
     /// have ended.
     pub(crate) fn invite_deferred_devices(&mut self, topic: Topic) -> Result<(), Error> {
-        if !self.has_queued_invitations(topic)?
+        if !self.deferred_events.has_queued_invitations(topic)?
             || self.defers_invitations(topic)?
             || !self.groups.is_live_in(topic)?
             || self.find_blocker(topic)?.is_some()
@@ -86,7 +84,7 @@ impl Transaction<'_> {
         let roster = group.get_current_view().iter_roster();
         let inboxes = BTreeSet::from_iter(roster.map(|it| it.author.device.derive_inbox_topic()));
         Ok(authored.invitations.iter().any(|invitation| !inboxes.contains(&invitation.topic()))
-            || self.has_queued_invitations(topic)?)
+            || self.deferred_events.has_queued_invitations(topic)?)
     }
 
     /// Stores an invitation to `topic`, and uploads it unless it waits for a sync or a lookup.
@@ -98,8 +96,7 @@ impl Transaction<'_> {
         needs_sync: bool,
     ) -> Result<(), Error> {
         if needs_sync && self.groups.is_live_in(topic)? {
-            let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";
-            self.gate.execute(insert, (invitation.id().0, topic.0))?;
+            self.deferred_events.queue_event(topic, invitation.id())?;
             self.memory.groups_with_work.insert(topic);
         }
         self.upload_invitation_if_ready(topic, invitation)?;
@@ -113,10 +110,9 @@ impl Transaction<'_> {
         needs_sync: bool,
     ) -> Result<(), Error> {
         if !needs_sync || !self.groups.is_live_in(envelope.topic())? {
-            return self.queue_own_upload(envelope, None);
+            return self.uploads.queue_own_upload(envelope, None);
         }
-        let insert = "INSERT OR IGNORE INTO queued_invitations VALUES (?, ?)";
-        self.gate.execute(insert, (envelope.id().0, envelope.topic().0))?;
+        self.deferred_events.queue_event(envelope.topic(), envelope.id())?;
         self.memory.groups_with_work.insert(envelope.topic());
         Ok(())
     }
@@ -130,8 +126,8 @@ impl Transaction<'_> {
         events.retain(|event| event.topic() == topic);
         events.sort_by_key(|event| (event.header().epoch, event.header().key_id().is_some()));
         for event in events {
-            self.gate.execute("DELETE FROM queued_invitations WHERE id = ?", [event.id().0])?;
-            self.queue_own_upload(&event, None)?;
+            self.deferred_events.delete_queued_event(event.id())?;
+            self.uploads.queue_own_upload(&event, None)?;
         }
         Ok(())
     }
@@ -142,8 +138,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.release_admissions(topic)?;
-        let delete = "DELETE FROM queued_invitations WHERE topic = ? RETURNING id";
-        for id in self.gate.query_all(delete, [topic.0], |row| row.get(0).map(EventId))? {
+        for id in self.deferred_events.take_queued_events(topic)? {
             if let Some(invitation) = self.records.find_envelope(id)? {
                 self.upload_invitation_if_ready(topic, &invitation)?;
             }
@@ -151,25 +146,16 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn has_queued_invitations(&self, topic: Topic) -> Result<bool, Error> {
-        Ok(self.gate.has_row("SELECT 1 FROM queued_invitations WHERE topic = ?", [topic.0])?)
-    }
-
     /// Lists the admissions and invitation notices that wait for a sync of the group.
     fn list_queued_events(&self, topic: Topic) -> Result<Vec<Envelope>, Error> {
-        let ids = self.list_queued_ids(topic)?;
+        let ids = self.deferred_events.list_queued_ids(topic)?;
         ids.into_iter().filter_map(|id| self.records.find_envelope(id).transpose()).collect()
-    }
-
-    fn list_queued_ids(&self, topic: Topic) -> Result<Vec<EventId>, Error> {
-        let query = "SELECT id FROM queued_invitations WHERE topic = ?";
-        Ok(self.gate.query_all(query, [topic.0], |row| row.get(0).map(EventId))?)
     }
 
     /// Returns true if a queued key waits for a sync with relays, for which no LAN peer stands in.
     fn has_withheld_key(&self, topic: Topic) -> Result<bool, Error> {
         if self.memory.get_sync_progress(topic) == SyncProgress::FilesOnly {
-            for id in self.list_queued_ids(topic)? {
+            for id in self.deferred_events.list_queued_ids(topic)? {
                 if self.unverified_imports.is_withheld(topic, id)? {
                     return Ok(true);
                 }
@@ -183,11 +169,9 @@ impl Transaction<'_> {
         topic: Topic,
         invitation: &Envelope,
     ) -> Result<(), Error> {
-        let query = "SELECT 1 FROM queued_invitations WHERE id = ?1
-                     UNION ALL SELECT 1 FROM withheld_invitations WHERE topic = ?2 AND id = ?1";
-        if self.gate.has_row(query, (invitation.id().0, topic.0))? {
+        if self.deferred_events.is_deferred(topic, invitation.id())? {
             return Ok(());
         }
-        self.queue_invitation_upload(topic, invitation)
+        self.uploads.queue_invitation_upload(topic, invitation)
     }
 }
