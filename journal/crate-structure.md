@@ -22,7 +22,7 @@ The first step only moves and renames, so that equal traces can prove it.
 The plan had no `hoska-base`. Without it, each crate needs an error type of its own, and the documented `hoska_device::text` functions would
 return another type than before. One small crate at the bottom keeps that interface.
 
-The layers are directories so far. `Transaction` still has methods in all of them, and they still call each other in both directions.
+After this step the layers were only directories. [device-core.md](device-core.md) has the next steps.
 
 ## Evidence
 
