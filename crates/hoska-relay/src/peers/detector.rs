@@ -19,8 +19,10 @@ use crate::message::Peer;
 use crate::protocol::PeerFrame;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// Every link is probed at least this often, which measures its round trip.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// Every link is probed to measure its round trip. The interval grows with the number of links, so
+/// that the rate of these probes does not.
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+const MEASUREMENT_INTERVAL_PER_LINK: Duration = Duration::from_millis(100);
 /// The least time by which a timeout exceeds the shortest round trip.
 const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 /// The longest recent delay of a response halves in this time.
@@ -103,6 +105,10 @@ impl Detector {
     pub fn set_directory(&mut self, directory: &Directory, own_id: RelayId) {
         self.ring = build_ring(directory, own_id);
         self.suspected_relays.retain(|id| self.ring.contains(id));
+    }
+
+    fn get_measurement_interval(&self) -> Duration {
+        MIN_MEASUREMENT_INTERVAL.max(MEASUREMENT_INTERVAL_PER_LINK * self.ring.len() as u32)
     }
 
     /// Skips suspected relays, so a relay whose watchers have failed gets new ones.
@@ -218,7 +224,7 @@ impl Peers {
                 self.raise_alarm(id, is_watched, now);
             }
         } else if (is_watched && now >= link.last_received + timeout / 2)
-            || probes.last_sent.is_none_or(|time| now >= time + MEASUREMENT_INTERVAL)
+            || probes.last_sent.is_none_or(|time| now >= time + self.detector.get_measurement_interval())
         {
             let frame = probes.build_frame(now);
             self.send_frame(Peer { id, link: connection }, frame);

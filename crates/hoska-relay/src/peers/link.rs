@@ -23,13 +23,14 @@ pub(super) const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for a relay that has had a link, which forgets the directory if it loses its disk. It is
 /// longer, because two relays that dial each other at once may both have to dial again.
 const REINTRODUCTION_INTERVAL: Duration = Duration::from_secs(5);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Each heartbeat wakes its receiver, which is most of what an idle relay of a large network does.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// Pushes share one write to each link per interval. At half utilization, each write adds this much
 /// to the interval, which limits them to about a tenth of the thread's time.
 const PUSH_INTERVAL_PER_WRITE: Duration = Duration::from_micros(100);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(32);
 /// A live relay is never silent for this long, unless the network is congested.
-pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A longer silence of a link is a gap. It is below the time after which an edge turns to fallback
 /// replicas, so a relay notices a partition before the other side can save without its side.
 pub(crate) const GAP_TIMEOUT: Duration = Duration::from_secs(1);

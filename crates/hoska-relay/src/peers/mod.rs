@@ -16,7 +16,7 @@ use hoska_wire::RelayId;
 
 use self::detector::Detector;
 use self::link::Link;
-pub(crate) use self::link::{GAP_TIMEOUT, Received, SILENCE_TIMEOUT};
+pub(crate) use self::link::{GAP_TIMEOUT, Received};
 pub(crate) use self::link_output::MAX_BACKLOG_LENGTH;
 use crate::context::Context;
 use crate::endpoint::{ConnectionKey, ConnectionTable, OutputState, Time, Traffic};

@@ -16,7 +16,7 @@ use hoska_wire::{Class, Topic, WrapHint};
 
 use crate::endpoint::Time;
 use crate::message::{Peer, PeerRequest, ReadJob, ReplicaInput};
-use crate::peers::{Peers, SILENCE_TIMEOUT};
+use crate::peers::Peers;
 use crate::protocol::{PeerFrame, Watermark};
 use crate::shares::Requester;
 use crate::workers::{Io, Workers};
@@ -108,7 +108,7 @@ impl PendingRead {
         // Only in a set of three is a majority less than the read quorum. A device then does without
         // the third replica, so its deliveries need not wait for one that is as slow as a silent one.
         let has_majority = 2 * count > topology.get_replica_count();
-        let max_delay = if has_majority { SILENCE_TIMEOUT } else { QUORUM_TIMEOUT };
+        let max_delay = if has_majority { QUORUM_TIMEOUT / 2 } else { QUORUM_TIMEOUT };
         let is_late = |(peer, _): &(Peer, usize)| {
             peers.is_silent(*peer, now)
                 || delays.get(peer).is_some_and(|delay| delay.estimate(now) > max_delay)
