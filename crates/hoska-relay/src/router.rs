@@ -182,7 +182,7 @@ impl Router {
             PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {
                 // After a pause of the process, a query can precede the tick that notices silent links.
                 if now >= self.next_tick {
-                    replica.invalidate_status();
+                    replica.apply_time(io, now);
                     replica.update_status(io, now);
                 }
                 let request = PeerRequest { peer, request_id, topic };
@@ -309,7 +309,7 @@ impl Endpoint for Router {
         workers.send_probes(now);
         let is_available = !peers.is_shutting_down() && !workers.is_replica_stalled(now);
         peers.edit_state(|state| state.is_available = is_available);
-        self.replica.invalidate_status();
+        self.replica.apply_time(&self.io, now);
         self.finish_step(now);
         self.replica.advance(&mut self.io, now);
         self.edge.advance(&mut self.io, now);

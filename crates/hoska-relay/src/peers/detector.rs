@@ -29,6 +29,8 @@ const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
 /// A check that is later than this shows that this relay has stalled, and may have unread input.
 const MAX_CHECK_LATENESS: Duration = Duration::from_millis(15);
+/// The links that are neither watched nor under an alarm take turns.
+const LINKS_PER_CHECK: usize = 16;
 const WATCHED_SUCCESSOR_COUNT: usize = 2;
 const WATCHED_PREDECESSOR_COUNT: usize = 1;
 
@@ -36,6 +38,10 @@ pub(super) struct Detector {
     suspected_relays: BTreeSet<RelayId>,
     /// The other relays, from this one's successor to its predecessor.
     ring: Vec<RelayId>,
+    /// The last one that has had its turn.
+    ring_index: usize,
+    /// The relays with an alarm that the next check must confirm.
+    alarmed_relays: BTreeSet<RelayId>,
     next_check: Time,
     /// No silence before this time counts.
     last_stall: Time,
@@ -99,7 +105,15 @@ impl Probes {
 impl Detector {
     pub fn new(directory: &Directory, own_id: RelayId, now: Time) -> Self {
         let ring = build_ring(directory, own_id);
-        Self { suspected_relays: BTreeSet::new(), ring, next_check: now, last_stall: now }
+        let (suspected_relays, alarmed_relays, ring_index) = Default::default();
+        Self {
+            suspected_relays,
+            ring,
+            ring_index,
+            alarmed_relays,
+            next_check: now,
+            last_stall: now,
+        }
     }
 
     pub fn set_directory(&mut self, directory: &Directory, own_id: RelayId) {
@@ -109,6 +123,17 @@ impl Detector {
 
     fn get_measurement_interval(&self) -> Duration {
         MIN_MEASUREMENT_INTERVAL.max(MEASUREMENT_INTERVAL_PER_LINK * self.ring.len() as u32)
+    }
+
+    /// Returns the relays that every check covers, and the next few of the others.
+    fn select_checked_relays(&mut self, watched_relays: &[RelayId]) -> BTreeSet<RelayId> {
+        let mut ids = std::mem::take(&mut self.alarmed_relays);
+        ids.extend(watched_relays.iter().chain(&self.suspected_relays));
+        for _ in 0..LINKS_PER_CHECK.min(self.ring.len()) {
+            self.ring_index = (self.ring_index + 1) % self.ring.len();
+            ids.insert(self.ring[self.ring_index]);
+        }
+        ids
     }
 
     /// Skips suspected relays, so a relay whose watchers have failed gets new ones.
@@ -178,8 +203,7 @@ impl Peers {
         }
         self.detector.next_check = now + CHECK_INTERVAL;
         let watched_relays = self.detector.list_watched_relays();
-        for index in 0..self.detector.ring.len() {
-            let id = self.detector.ring[index];
+        for id in self.detector.select_checked_relays(&watched_relays) {
             if self.is_suspected(&id) {
                 self.probe_suspected_relay(id, now);
             } else if self.check_link(id, watched_relays.contains(&id), now) {
@@ -215,6 +239,7 @@ impl Peers {
         if let Some(alarm_time) = probes.alarm_time {
             let deadline = alarm_time.max(last_stall) + timeout;
             if now < deadline {
+                self.detector.alarmed_relays.insert(id);
                 self.detector.next_check = self.detector.next_check.min(deadline);
             }
             return now >= deadline;
@@ -224,7 +249,9 @@ impl Peers {
                 self.raise_alarm(id, is_watched, now);
             }
         } else if (is_watched && now >= link.last_received + timeout / 2)
-            || probes.last_sent.is_none_or(|time| now >= time + self.detector.get_measurement_interval())
+            || probes
+                .last_sent
+                .is_none_or(|time| now >= time + self.detector.get_measurement_interval())
         {
             let frame = probes.build_frame(now);
             self.send_frame(Peer { id, link: connection }, frame);
@@ -249,6 +276,7 @@ impl Peers {
             return;
         };
         probes.alarm_time = Some(now);
+        self.detector.alarmed_relays.insert(id);
         self.detector.next_check = self.detector.next_check.min(now + probes.get_timeout(now));
         if !probes.is_outstanding {
             let frame = probes.build_frame(now);

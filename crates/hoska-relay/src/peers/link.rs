@@ -347,6 +347,13 @@ impl Peers {
         link.is_some_and(|link| now <= link.last_received + GAP_TIMEOUT)
     }
 
+    /// Returns true if [`Self::is_reachable_without_gap`] holds for every other relay.
+    pub fn reaches_all_without_gap(&self, now: Time) -> bool {
+        let is_recent = |link: &Link| now <= link.last_received + GAP_TIMEOUT;
+        self.admitted.len() + 1 == self.topology.directory().relays.len()
+            && self.admitted.values().all(|key| self.links.get(*key).is_some_and(is_recent))
+    }
+
     pub fn is_silent(&self, peer: Peer, now: Time) -> bool {
         let is_silent = |link: &Link| now > link.last_received + SILENCE_TIMEOUT;
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
@@ -488,7 +495,9 @@ impl Peers {
                 Ordering::Greater => true,
             };
             let relays = self.topology.directory().relays.iter().map(|relay| relay.id);
-            let missing = relays.filter(|id| is_dialed(id) && !connected.contains(id));
+            let missing = relays.filter(|id| {
+                !self.admitted.contains_key(id) && is_dialed(id) && !connected.contains(id)
+            });
             self.events.extend(missing.map(PeerEvent::Dial));
         }
     }

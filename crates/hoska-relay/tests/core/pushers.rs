@@ -28,7 +28,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut cluster = Cluster::start_with_zones(9, ZONE_COUNT, Limits::default());
+        Self::with_relay_count(9)
+    }
+
+    fn with_relay_count(relay_count: usize) -> Self {
+        let mut cluster = Cluster::start_with_zones(relay_count, ZONE_COUNT, Limits::default());
         let group = cluster.create_group(1);
         let ranking = cluster.rank_relays(group.topic);
         let (edge, publishing_edge) = (ranking[7], ranking[8]);
@@ -91,7 +95,8 @@ fn each_edge_gets_one_copy_of_a_message() {
 #[test]
 fn silent_pusher_is_replaced_when_it_is_suspected() {
     for step_count in 0..10 {
-        let mut fixture = Fixture::new();
+        // In the larger network, the detector does not check every link each time.
+        let mut fixture = Fixture::with_relay_count(if step_count < 8 { 9 } else { 54 });
         assert_eq!(fixture.measure_message_delay(1 + step_count), NORMAL_DELAY);
         fixture.cluster.nodes[fixture.pusher].is_paused = true;
         let delay = fixture.measure_message_delay(50);

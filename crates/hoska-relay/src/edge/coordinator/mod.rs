@@ -82,7 +82,9 @@ impl Coordinator {
 
     /// Runs the timers. Call it once per tick.
     pub fn advance(&mut self, io: &mut Io, now: Time) {
-        self.report_unreachable_relays(io, now);
+        if self.reports.has_outages() {
+            self.report_unreachable_relays(io, now);
+        }
         self.update_degradation(io, now);
         self.deliveries.remove_expired(now);
         self.request_overdue_messages(io, now);

@@ -30,6 +30,10 @@ struct History {
 }
 
 impl Outages {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Records that exactly `relays` are unreachable, and returns those to report.
     pub fn select_reported(&mut self, mut relays: Vec<RelayId>, now: Time) -> Vec<RelayId> {
         self.0.retain(|id, history| {

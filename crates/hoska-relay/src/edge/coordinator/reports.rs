@@ -30,6 +30,13 @@ pub(super) struct Reports {
     active_fallback_replicas: ActiveFallbackReplicas,
 }
 
+impl Reports {
+    /// Returns false if only a change of the links can change the unreachable relays.
+    pub fn has_outages(&self) -> bool {
+        !self.outages.is_empty()
+    }
+}
+
 impl Coordinator {
     /// Names the relays that do not respond, which may save events that this edge would never see.
     /// A device that reaches one of them can listen there too.

@@ -137,6 +137,11 @@ impl CatchUp {
         (self.roles.replica - self.caught_up).len()
     }
 
+    /// Returns true if no further evidence could add to what this relay claims.
+    pub fn has_highest_status(&self) -> bool {
+        (self.caught_up, self.verified) == (self.roles.replica, self.roles.primary)
+    }
+
     /// Returns the value of [`crate::protocol::ReplicaState::complete`], which changes less often
     /// than [`Self::get_completeness`].
     pub fn list_current_primary_partitions(&self) -> PartitionSet {

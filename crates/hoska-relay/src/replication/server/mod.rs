@@ -150,8 +150,12 @@ impl ReplicaServer {
     }
 
     /// Makes [`Self::update_status`] apply the passage of time.
-    pub fn invalidate_status(&mut self) {
-        self.is_status_stale = true;
+    pub fn apply_time(&mut self, io: &Io, now: Time) {
+        // Only a gap can then change the status, and only retention needs a recent agreement.
+        let is_constant = self.catch_up.has_highest_status()
+            && io.peers.reaches_all_without_gap(now)
+            && io.peers.topology().directory().retention_seconds.is_none();
+        self.is_status_stale |= !is_constant;
     }
 
     /// Derives what this replica may claim from its evidence, and returns false if that is unchanged.
