@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use mio::{Events, Interest, Poll, Token, Waker};
 
-use super::batch_sender::{BatchSender, MAX_SEND_COUNT};
 use super::dispatch::Dispatcher;
 use super::load_meter::LoadMeter;
 use super::mailbox::PollMailbox;
@@ -57,14 +56,6 @@ pub(super) struct EventLoop<E: Endpoint> {
     /// Indexed by [`Traffic`].
     pub pacers: [Pacer; 2],
     stop_at: Time,
-    is_phased: bool,
-}
-
-/// Output that is encrypted and not yet sent.
-struct Write {
-    key: ConnectionKey,
-    state: OutputState,
-    length: usize,
 }
 
 pub(super) struct Socket {
@@ -99,14 +90,11 @@ impl<E: Endpoint> EventLoop<E> {
             write_buffer: Vec::new(),
             pacers: Default::default(),
             stop_at: Time::MAX,
-            is_phased: std::env::var_os("HOSKA_PHASED").is_some(),
         }
     }
 
     pub fn run(mut self, timer: &StepTimer) -> io::Result<()> {
         let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
-        let mut sender =
-            std::env::var_os("HOSKA_IO_URING").map(|_| BatchSender::new()).transpose()?;
         let mut load_meter = LoadMeter::new(self.dispatcher.get_time());
         loop {
             let now = self.dispatcher.get_time();
@@ -139,7 +127,7 @@ impl<E: Endpoint> EventLoop<E> {
             }
             self.endpoint.advance(now);
             self.dispatcher.dispatch(self.endpoint.messages());
-            self.write_round(&mut sender, now)?;
+            self.write_round(now);
             self.advance_pacers(now);
             self.dispatcher.dispatch(self.endpoint.messages());
             let is_congested = || self.dispatcher.lock_window(Traffic::Live).is_congested();
@@ -218,89 +206,41 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    fn write_round(&mut self, sender: &mut Option<BatchSender>, now: Time) -> io::Result<()> {
-        let mut keys = Vec::from_iter(
-            std::iter::from_fn(|| self.endpoint.poll_output(now)).take(WRITES_PER_ROUND),
-        );
-        let count = self.writable.len().min(WRITES_PER_ROUND / 8);
-        keys.extend(self.writable.drain(..count));
-        let mut writes = Vec::new();
-        for keys in keys.chunks(MAX_SEND_COUNT) {
-            if self.is_phased {
-                for key in keys {
-                    let socket = find_socket(&mut self.sockets, *key);
-                    std::hint::black_box(socket.map(|socket| socket.stream.has_records()));
-                }
-            }
-            for &key in keys {
-                if writes.iter().any(|write: &Write| write.key == key) {
-                    self.writable.push_back(key);
-                    continue;
-                }
-                writes.extend(self.encrypt_unpaced_output(key, now));
-                if !self.is_phased && sender.is_none() {
-                    writes.drain(..).for_each(|write| self.finish_write(write, now));
-                }
-            }
-            if let Some(sender) = sender.as_mut().filter(|_| writes.len() > 1) {
-                for write in &writes {
-                    if let Some(socket) = find_socket(&mut self.sockets, write.key) {
-                        sender.add_stream(&mut socket.stream);
-                    }
-                }
-                sender.submit(|index, length| {
-                    if let Some(socket) = find_socket(&mut self.sockets, writes[index].key) {
-                        socket.stream.consume_records(length);
-                    }
-                })?;
-            }
-            writes.drain(..).for_each(|write| self.finish_write(write, now));
+    fn write_round(&mut self, now: Time) {
+        for _ in 0..WRITES_PER_ROUND {
+            let Some(key) = self.endpoint.poll_output(now) else { break };
+            self.write_unpaced_output(key, now);
         }
-        Ok(())
+        for _ in 0..self.writable.len().min(WRITES_PER_ROUND / 8) {
+            let Some(key) = self.writable.pop_front() else { break };
+            self.write_unpaced_output(key, now);
+        }
     }
 
-    fn encrypt_unpaced_output(&mut self, key: ConnectionKey, now: Time) -> Option<Write> {
-        let socket = find_socket(&mut self.sockets, key)?;
+    fn write_unpaced_output(&mut self, key: ConnectionKey, now: Time) {
+        let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         if socket.is_blocked && !self.endpoint.is_closing(key) {
-            return None;
+            return;
         }
         self.write_buffer.clear();
         let max_length = if E::HAS_SLOW_PEERS { MAX_LIVE_CHUNK_LENGTH } else { usize::MAX };
         let max_length = max_length.min(socket.send_limit.get_chunk_length());
         let state = self.endpoint.take_output(key, &mut self.write_buffer, max_length, now);
         self.record_unpaced_write(key, now);
-        self.encrypt_buffer(key, state, now)
+        self.send_buffer(key, state, now);
     }
 
     /// Sends `write_buffer`, and queues the socket for the output that remains.
     pub fn send_buffer(&mut self, key: ConnectionKey, state: OutputState, now: Time) {
-        if let Some(write) = self.encrypt_buffer(key, state, now) {
-            self.finish_write(write, now);
-        }
-    }
-
-    fn encrypt_buffer(
-        &mut self,
-        key: ConnectionKey,
-        state: OutputState,
-        now: Time,
-    ) -> Option<Write> {
-        let Socket { stream, send_limit, .. } = find_socket(&mut self.sockets, key)?;
-        let max_length =
-            if E::HAS_SLOW_PEERS { send_limit.get_unsent_length() } else { MAX_UNSENT_LENGTH };
-        (stream.limit_unsent_bytes(max_length))
-            .and_then(|()| stream.write(&self.write_buffer))
-            .inspect_err(|error| self.close_failed_socket(key, error, now))
-            .ok()?;
-        Some(Write { key, state, length: self.write_buffer.len() })
-    }
-
-    fn finish_write(&mut self, Write { key, state, length }: Write, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
         let Socket { stream, send_limit, .. } = socket;
+        let max_length =
+            if E::HAS_SLOW_PEERS { send_limit.get_unsent_length() } else { MAX_UNSENT_LENGTH };
         // The kernel accepts a write beyond the limit if it can append that to its last buffer.
-        let may_exceed_limit = E::HAS_SLOW_PEERS && length >= MIN_UNSENT_LENGTH;
-        let result = (stream.flush())
+        let may_exceed_limit = E::HAS_SLOW_PEERS && self.write_buffer.len() >= MIN_UNSENT_LENGTH;
+        let result = (stream.limit_unsent_bytes(max_length))
+            .and_then(|()| stream.write(&self.write_buffer))
+            .and_then(|()| stream.flush())
             .map(|is_flushed| is_flushed && (!may_exceed_limit || stream.is_writable()));
         send_limit.record_write(E::HAS_SLOW_PEERS && matches!(result, Ok(false)), now);
         match (result, state) {

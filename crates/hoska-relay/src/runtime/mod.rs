@@ -1,6 +1,5 @@
 //! Runs a relay's components on threads, with TLS sockets and a disk.
 
-mod batch_sender;
 mod connect;
 mod dispatch;
 mod event_loop;

@@ -102,20 +102,6 @@ impl TlsStream {
         Ok(true)
     }
 
-    /// Appends what [`Self::flush`] would send first to `buffer`.
-    pub fn copy_records(&mut self, buffer: &mut Vec<u8>) {
-        _ = self.session.write_tls(&mut ExternalWriter { copy: Some(buffer), sent_length: 0 });
-    }
-
-    /// Discards the first `sent_length` bytes of that, which the caller has sent.
-    pub fn consume_records(&mut self, sent_length: usize) {
-        _ = self.session.write_tls(&mut ExternalWriter { copy: None, sent_length });
-    }
-
-    pub fn has_records(&self) -> bool {
-        self.session.wants_write()
-    }
-
     /// If this returns false, the socket gets an event when it has room, as after a refused write.
     pub fn is_writable(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.socket, PollFlags::OUT)];
@@ -126,29 +112,6 @@ impl TlsStream {
     pub fn finish(mut self) {
         self.session.send_close_notify();
         let _ = self.flush();
-    }
-}
-
-/// Stands for a socket that is written by other means.
-struct ExternalWriter<'a> {
-    copy: Option<&'a mut Vec<u8>>,
-    sent_length: usize,
-}
-
-impl Write for ExternalWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        if let Some(copy) = &mut self.copy {
-            records.iter().for_each(|record| copy.extend_from_slice(record));
-        }
-        Ok(self.sent_length)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
