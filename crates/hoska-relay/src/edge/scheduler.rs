@@ -11,7 +11,7 @@ use crate::endpoint::{ConnectionKey, Time};
 use crate::pressure::Pressure;
 
 /// A connection's budget gains one write in this time at half utilization.
-const WRITE_INTERVAL: Duration = Duration::from_millis(15);
+const WRITE_INTERVAL: Duration = Duration::from_millis(5);
 /// The writes that a budget can accumulate. Events that are close by chance are not delayed, because
 /// hardly any other would join them.
 const BURST_WRITE_COUNT: u32 = 4;
@@ -175,7 +175,7 @@ mod tests {
     fn half_utilized_relay_delays_only_connections_whose_deliveries_share_writes() {
         assert_eq!(run_deliveries(0.5, 75), (40, 0));
         let (write_count, max_delay) = run_deliveries(0.5, 1);
-        assert!(write_count <= 260 && max_delay <= 15, "{write_count} writes, {max_delay} ms");
+        assert!(write_count <= 760 && max_delay <= 5, "{write_count} writes, {max_delay} ms");
     }
 
     #[test]
