@@ -51,6 +51,8 @@ pub(super) struct EventLoop<E: Endpoint> {
     writable: VecDeque<ConnectionKey>,
     /// Readable sockets that wait for [`Endpoint::get_read_time`]. The endpoint's tick wakes them.
     deferred_reads: BTreeSet<(Time, ConnectionKey)>,
+    /// Sockets with unpaced output that wait for [`Pacer::write_spacing`].
+    deferred_writes: BTreeSet<(Time, ConnectionKey)>,
     read_buffer: Vec<u8>,
     pub write_buffer: Vec<u8>,
     /// Indexed by [`Traffic`].
@@ -69,6 +71,7 @@ pub(super) struct Socket {
     /// for more once it has.
     pub is_blocked: bool,
     pub send_limit: SendLimit,
+    last_unpaced_write: Time,
 }
 
 impl<E: Endpoint> EventLoop<E> {
@@ -86,6 +89,7 @@ impl<E: Endpoint> EventLoop<E> {
             readable: VecDeque::new(),
             writable: VecDeque::new(),
             deferred_reads: BTreeSet::new(),
+            deferred_writes: BTreeSet::new(),
             read_buffer: vec![0; READ_LENGTH],
             write_buffer: Vec::new(),
             pacers: Default::default(),
@@ -105,6 +109,7 @@ impl<E: Endpoint> EventLoop<E> {
                 .pacers
                 .iter()
                 .map(Pacer::get_deadline)
+                .chain(self.deferred_writes.first().map(|entry| entry.0))
                 .fold(self.endpoint.get_deadline(), Time::min);
             let is_idle = deadline > now
                 && self.readable.is_empty()
@@ -167,6 +172,7 @@ impl<E: Endpoint> EventLoop<E> {
             is_read_closed: false,
             is_blocked: false,
             send_limit: SendLimit::default(),
+            last_unpaced_write: Time::ZERO,
         });
         self.readable.push_back(key);
     }
@@ -207,6 +213,9 @@ impl<E: Endpoint> EventLoop<E> {
     }
 
     fn write_round(&mut self, now: Time) {
+        while self.deferred_writes.first().is_some_and(|entry| entry.0 <= now) {
+            self.writable.extend(self.deferred_writes.pop_first().map(|entry| entry.1));
+        }
         for _ in 0..WRITES_PER_ROUND {
             let Some(key) = self.endpoint.poll_output(now) else { break };
             self.write_unpaced_output(key, now);
@@ -219,13 +228,18 @@ impl<E: Endpoint> EventLoop<E> {
 
     fn write_unpaced_output(&mut self, key: ConnectionKey, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
-        if socket.is_blocked && !self.endpoint.is_closing(key) {
-            return;
+        let write_time =
+            socket.last_unpaced_write + self.pacers[Traffic::Live as usize].write_spacing;
+        if (socket.is_blocked || now < write_time) && !self.endpoint.is_closing(key) {
+            return self.deferred_writes.extend((!socket.is_blocked).then_some((write_time, key)));
         }
         self.write_buffer.clear();
         let max_length = if E::HAS_SLOW_PEERS { MAX_LIVE_CHUNK_LENGTH } else { usize::MAX };
         let max_length = max_length.min(socket.send_limit.get_chunk_length());
         let state = self.endpoint.take_output(key, &mut self.write_buffer, max_length, now);
+        if !self.write_buffer.is_empty() {
+            socket.last_unpaced_write = now;
+        }
         self.record_unpaced_write(key, now);
         self.send_buffer(key, state, now);
     }

@@ -98,6 +98,8 @@ pub(crate) struct UplinkWindow {
     /// The threads that have output to send, in the order of their turns.
     senders: VecDeque<ThreadId>,
     period: Period,
+    /// A moving average of [`Period::max_wait`].
+    average_wait: Duration,
     last_full: Option<Time>,
     /// The window doubles in each period until this is set.
     last_decrease: Option<Time>,
@@ -135,6 +137,7 @@ impl UplinkWindow {
             credit: 0,
             senders: VecDeque::new(),
             period: Period::default(),
+            average_wait: Duration::ZERO,
             last_full: None,
             last_decrease: None,
             increase_count: 0,
@@ -218,6 +221,11 @@ impl UplinkWindow {
         self.last_decrease.is_some()
     }
 
+    /// Returns how long writes have recently waited for a congested uplink.
+    pub fn get_standing_wait(&self) -> Duration {
+        self.last_decrease.map_or(Duration::ZERO, |_| self.average_wait)
+    }
+
     fn is_enforced(&self, now: Time) -> bool {
         self.tuning.is_always_enforced || self.last_decrease.is_some() || now < self.burst_end
     }
@@ -244,6 +252,7 @@ impl UplinkWindow {
                 std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
             self.finish_period(&period, now);
             self.report_period(&period);
+            self.average_wait = (3 * self.average_wait + period.max_wait.unwrap_or_default()) / 4;
         }
         self.is_enforced(now)
     }
