@@ -17,7 +17,8 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How much output one call of [`Endpoint::take_output`] aims for. The rest stays queued, where
 /// later live frames can pass backlog.
 pub(crate) const OUTPUT_CHUNK_LENGTH: usize = 48 << 10;
-const MAX_SHORT_ANSWER_LENGTH: usize = 1400;
+/// About one packet.
+pub(crate) const MAX_SHORT_ANSWER_LENGTH: usize = 1400;
 
 /// Returns whether an answer of `length` bytes is paced. Even a short page is, because a device
 /// with a small window downloads its whole backlog in those.

@@ -20,7 +20,7 @@ use crate::endpoint::{ConnectionKey, Time};
 use crate::fragments::UploadKey;
 use crate::partition_set::PartitionSet;
 use crate::protocol::{
-    CopyReport, PeerFrame, PeerRequestId, PullRequest, ReplicationFrame, Transfer,
+    CopyReport, PeerFrame, PeerRequestId, PullPriority, PullRequest, ReplicationFrame, Transfer,
 };
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
@@ -283,7 +283,7 @@ pub(crate) enum ReadJob {
         coverage: Coverage,
     },
     /// With the most bytes of a page of events.
-    Pull(PeerRequest, PullRequest, u32),
+    Pull(PeerRequest, PullRequest, PullPriority, u32),
     /// One step of the scrub, which also reads these damaged events again.
     Scrub(Vec<(Topic, EventId)>),
 }

@@ -122,8 +122,7 @@ pub(crate) enum PeerFrame {
         request_id: PeerRequestId,
         topic: Topic,
         request: PullRequest,
-        /// The pulls of a scan wait for all others.
-        is_scan: bool,
+        priority: PullPriority,
     },
     Replication(ReplicationFrame),
     /// Asks for a [`CopyReport`] now and whenever it changes.
@@ -282,10 +281,7 @@ pub(crate) struct ReplicaAnswer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReplicationFrame {
     /// Asks the receiver to pull whatever it lacks. A stream has one offer outstanding.
-    Offer {
-        stream: ReplicationStream,
-        items: Vec<OfferItem>,
-    },
+    Offer { stream: ReplicationStream, items: Vec<OfferItem> },
     /// The receiver durably stores everything offered in `stream`, except in `failed_topics`.
     OfferDone {
         stream: ReplicationStream,
@@ -295,8 +291,19 @@ pub(crate) enum ReplicationFrame {
     },
     Pulled {
         request_id: PeerRequestId,
+        /// That of the request.
+        priority: PullPriority,
         result: Result<PullResponse, Refusal>,
     },
+}
+
+/// The order in which pulls are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PullPriority {
+    /// A device's publish or query waits for the pull, so its short responses pass the backlog too.
+    Awaited,
+    Normal,
+    Scan,
 }
 
 /// Recent changes have their own stream, so that they do not wait for a long catch-up.

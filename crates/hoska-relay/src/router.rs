@@ -188,11 +188,11 @@ impl Router {
                 let request = PeerRequest { peer, request_id, topic };
                 replica.serve_query(io, request, requester, wrap_hint, query, now)
             }
-            PeerFrame::Pull { request_id, topic, request, is_scan } => replica.serve_pull(
+            PeerFrame::Pull { request_id, topic, request, priority } => replica.serve_pull(
                 io,
                 PeerRequest { peer, request_id, topic },
                 request,
-                is_scan,
+                priority,
                 now,
             ),
             PeerFrame::Replication(frame) => {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::endpoint::{Time, Traffic, is_backlog};
-use crate::protocol::{LeaseFrame, PeerFrame, PeerRequestId};
+use crate::endpoint::{MAX_SHORT_ANSWER_LENGTH, Time, Traffic, is_backlog};
+use crate::protocol::{LeaseFrame, PeerFrame, PeerRequestId, PullPriority, ReplicationFrame};
 
 /// A link with more or older unsent answers takes no more. They would arrive after their queries
 /// have timed out, and waste the bandwidth that the retries need.
@@ -104,6 +104,10 @@ impl LinkOutput {
             {
                 (Traffic::Backlog, Some(*request_id))
             }
+            PeerFrame::Replication(ReplicationFrame::Pulled {
+                priority: PullPriority::Awaited,
+                ..
+            }) if encoding.len() <= MAX_SHORT_ANSWER_LENGTH => (Traffic::Live, None),
             PeerFrame::Replication(_) => (Traffic::Backlog, None),
             PeerFrame::Publish { .. }
             | PeerFrame::Push { .. }

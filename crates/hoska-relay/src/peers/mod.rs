@@ -244,6 +244,10 @@ impl Peers {
         }
     }
 
+    pub fn pressure(&self) -> Pressure {
+        self.pressure
+    }
+
     pub fn set_pressure(&mut self, pressure: Pressure) {
         self.pressure = pressure;
     }

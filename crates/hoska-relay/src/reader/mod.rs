@@ -36,10 +36,11 @@ pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) 
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events
         }
-        ReadJob::Pull(PeerRequest { peer, request_id, topic }, pull, max_bytes) => {
+        ReadJob::Pull(PeerRequest { peer, request_id, topic }, pull, priority, max_bytes) => {
             let mut reader = Reader::new(store, topic);
             let result = Ok(reader.answer_pull(&pull, max_bytes)?);
-            let frame = PeerFrame::Replication(ReplicationFrame::Pulled { request_id, result });
+            let frame =
+                PeerFrame::Replication(ReplicationFrame::Pulled { request_id, priority, result });
             let (requester, cost) = ((&peer.id).into(), get_pull_cost(&pull));
             messages.push(Message::Router(RouterInput::ReadDone { peer, frame, requester, cost }));
             reader.damaged_events

@@ -288,7 +288,7 @@ impl Replica {
             ReplicationFrame::OfferDone { stream, failed_topics, interrupted_topics } => {
                 self.finish_offer(peer, stream, failed_topics, interrupted_topics)
             }
-            ReplicationFrame::Pulled { request_id, result } => {
+            ReplicationFrame::Pulled { request_id, result, .. } => {
                 self.handle_pull_response(peer, request_id, result.ok())
             }
         }

@@ -14,7 +14,7 @@ use super::Replica;
 use super::pull_work::{ExpiryFilter, PullWork};
 use super::staging::Staging;
 use crate::message::{Peer, RouterInput};
-use crate::protocol::{PeerFrame, PullResponse, ReplicationStream, parse_publish};
+use crate::protocol::{PeerFrame, PullPriority, PullResponse, ReplicationStream, parse_publish};
 use crate::storage::Result;
 use crate::store::Bucket;
 
@@ -250,8 +250,12 @@ impl Replica {
             return self.finish_pull(&pull, outcome);
         };
         pull.has_request = true;
-        let is_scan = matches!(pull.purpose, Purpose::Offer(ReplicationStream::Scan));
-        self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, is_scan });
+        let priority = match pull.purpose {
+            Purpose::Dependencies | Purpose::QuorumRead(_) => PullPriority::Awaited,
+            Purpose::Offer(ReplicationStream::Scan) => PullPriority::Scan,
+            Purpose::Offer(_) | Purpose::Repair | Purpose::ControlHistory => PullPriority::Normal,
+        };
+        self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, priority });
         self.pulls.active.insert(request_id, pull);
         Ok(())
     }

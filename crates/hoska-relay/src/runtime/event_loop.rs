@@ -14,7 +14,7 @@ use super::pacer::Pacer;
 use super::send_limit::{MAX_LIVE_CHUNK_LENGTH, MAX_UNSENT_LENGTH, MIN_UNSENT_LENGTH, SendLimit};
 use super::stream::TlsStream;
 use super::watchdog::StepTimer;
-use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time, Traffic};
+use crate::endpoint::{ConnectionKey, Endpoint, OutputState, Time};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const READ_LENGTH: usize = 64 << 10;
@@ -51,11 +51,13 @@ pub(super) struct EventLoop<E: Endpoint> {
     writable: VecDeque<ConnectionKey>,
     /// Readable sockets that wait for [`Endpoint::get_read_time`]. The endpoint's tick wakes them.
     deferred_reads: BTreeSet<(Time, ConnectionKey)>,
-    /// Sockets with unpaced output that wait for [`Pacer::write_spacing`].
+    /// Sockets with unpaced output that wait for `write_spacing`.
     deferred_writes: BTreeSet<(Time, ConnectionKey)>,
+    /// See [`super::uplink::Congestion::write_spacing`].
+    write_spacing: Duration,
     read_buffer: Vec<u8>,
     pub write_buffer: Vec<u8>,
-    /// Indexed by [`Traffic`].
+    /// Indexed by [`crate::endpoint::Traffic`].
     pub pacers: [Pacer; 2],
     stop_at: Time,
 }
@@ -90,6 +92,7 @@ impl<E: Endpoint> EventLoop<E> {
             writable: VecDeque::new(),
             deferred_reads: BTreeSet::new(),
             deferred_writes: BTreeSet::new(),
+            write_spacing: Duration::ZERO,
             read_buffer: vec![0; READ_LENGTH],
             write_buffer: Vec::new(),
             pacers: Default::default(),
@@ -135,9 +138,12 @@ impl<E: Endpoint> EventLoop<E> {
             self.write_round(now);
             self.advance_pacers(now);
             self.dispatcher.dispatch(self.endpoint.messages());
-            let is_congested = || self.dispatcher.lock_window(Traffic::Live).is_congested();
-            let pressure = load_meter.record_step(now, self.dispatcher.get_time(), is_congested);
-            pressure.inspect(|pressure| self.endpoint.set_pressure(*pressure));
+            let end = self.dispatcher.get_time();
+            if load_meter.record_step(now, end) {
+                let congestion = self.dispatcher.mailboxes().uplink.get_congestion();
+                self.write_spacing = congestion.write_spacing;
+                self.endpoint.set_pressure(load_meter.finish_period(congestion.utilization, end));
+            }
         }
     }
 
@@ -228,8 +234,7 @@ impl<E: Endpoint> EventLoop<E> {
 
     fn write_unpaced_output(&mut self, key: ConnectionKey, now: Time) {
         let Some(socket) = find_socket(&mut self.sockets, key) else { return };
-        let write_time =
-            socket.last_unpaced_write + self.pacers[Traffic::Live as usize].write_spacing;
+        let write_time = socket.last_unpaced_write + self.write_spacing;
         if (socket.is_blocked || now < write_time) && !self.endpoint.is_closing(key) {
             return self.deferred_writes.extend((!socket.is_blocked).then_some((write_time, key)));
         }

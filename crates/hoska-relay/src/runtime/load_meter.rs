@@ -33,24 +33,22 @@ impl LoadMeter {
         }
     }
 
-    /// Records a step from `start` to `now`, and returns the pressure once per tick. It follows the
-    /// scarcest of this thread, the process's cores and the uplink.
-    pub fn record_step(
-        &mut self,
-        start: Time,
-        now: Time,
-        is_uplink_congested: impl FnOnce() -> bool,
-    ) -> Option<Pressure> {
-        self.busy_time += now - start;
-        let period = Some(now - self.period_start).filter(|period| *period >= TICK_INTERVAL)?;
+    /// Records a step from `start` to `end`, and returns true if the period is over.
+    pub fn record_step(&mut self, start: Time, end: Time) -> bool {
+        self.busy_time += end - start;
+        end >= self.period_start + TICK_INTERVAL
+    }
+
+    /// Returns the pressure on the scarcest of this thread, the process's cores and the uplink.
+    pub fn finish_period(&mut self, uplink_utilization: f64, now: Time) -> Pressure {
+        let period = now - std::mem::replace(&mut self.period_start, now);
         let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_cpu_time());
         let time_per_core = self.cpu_time.saturating_sub(previous_cpu_time) / self.core_count;
         let used_time = std::mem::take(&mut self.busy_time).max(time_per_core);
-        let sample = if is_uplink_congested() { 1.0 } else { used_time.div_duration_f64(period) };
+        let sample = used_time.div_duration_f64(period).max(uplink_utilization);
         let weight = period.div_duration_f64(AVERAGING_TIME).min(1.0);
         self.utilization += weight * (sample - self.utilization);
-        self.period_start = now;
-        Some(Pressure::from_utilization(self.utilization))
+        Pressure::from_utilization(self.utilization)
     }
 }
 

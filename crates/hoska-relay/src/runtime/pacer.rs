@@ -26,9 +26,6 @@ const MIN_CHUNK_LENGTH: usize = 4 << 10;
 /// hundreds of refusals would fit into the smallest window, and earn backlog nearly nothing.
 const WRITE_OVERHEAD: usize = 256;
 
-/// About the queue that the live window keeps at a congested uplink, which every packet meets.
-const MAX_WRITE_SPACING: Duration = Duration::from_millis(100);
-
 /// One thread's state for one kind of [`Traffic`].
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -45,9 +42,6 @@ pub(super) struct Pacer {
     unreported_write_count: usize,
     /// The last round ended before the window was full.
     has_room: bool,
-    /// The least time between unpaced writes of one socket. Frames that bypass the window
-    /// would otherwise take a packet each, and displace everything that waits for it.
-    pub write_spacing: Duration,
 }
 
 impl Pacer {
@@ -154,9 +148,7 @@ impl<E: Endpoint> EventLoop<E> {
             }
             !is_finished
         });
-        let mut window = self.dispatcher.lock_window(traffic);
-        pacer.is_enforced = window.adapt_length(now);
-        pacer.write_spacing = window.get_standing_wait().min(MAX_WRITE_SPACING);
+        pacer.is_enforced = self.dispatcher.lock_window(traffic).adapt_length(now);
         pacer.is_sample_due = !pacer.is_enforced;
         pacer.next_poll = now + if pacer.is_enforced { POLL_INTERVAL } else { SAMPLE_INTERVAL };
         while let Some((_, key)) =

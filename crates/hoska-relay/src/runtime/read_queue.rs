@@ -94,7 +94,7 @@ mod tests {
 
     use super::*;
     use crate::message::{Peer, PeerRequest};
-    use crate::protocol::PullRequest;
+    use crate::protocol::{PullPriority, PullRequest};
 
     #[test]
     fn requester_with_many_long_reads_leaves_a_reader_to_the_others() {
@@ -102,7 +102,12 @@ mod tests {
         let send_job = |seed| {
             let peer = Peer { id: PublicKey([seed; 32]), link: None };
             let request = PeerRequest { peer, request_id: 0, topic: Topic([0; 32]) };
-            queue.send(ReadJob::Pull(request, PullRequest::Events(Vec::new()), 0));
+            queue.send(ReadJob::Pull(
+                request,
+                PullRequest::Events(Vec::new()),
+                PullPriority::Scan,
+                0,
+            ));
         };
         let start_job = || queue.state.lock().start_job().and_then(|job| job.get_requester());
         (0..100).for_each(|_| send_job(1));

@@ -15,7 +15,7 @@ use crate::cost::get_pull_cost;
 use crate::endpoint::Time;
 use crate::message::{Peer, PeerRequest, ReadJob};
 use crate::peers::MAX_BACKLOG_LENGTH;
-use crate::protocol::{PeerFrame, PullRequest, ReplicationFrame};
+use crate::protocol::{PeerFrame, PullPriority, PullRequest, ReplicationFrame};
 use crate::refusal::OVERLOADED;
 use crate::workers::Io;
 
@@ -30,7 +30,7 @@ const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct PullQueue {
     /// Indexed by [`PullPriority`].
-    queues: [VecDeque<(PeerRequest, PullRequest)>; 2],
+    queues: [VecDeque<(PeerRequest, PullRequest)>; 3],
     /// The cost of the requests that the readers have.
     read_cost: usize,
     /// How many times the pages of a scan have doubled from [`MIN_SCAN_PAGE_BYTES`].
@@ -54,28 +54,21 @@ impl PullQueue {
     }
 }
 
-#[derive(Clone, Copy)]
-enum PullPriority {
-    Normal,
-    Scan,
-}
-
 impl ReplicaServer {
     pub fn serve_pull(
         &mut self,
         io: &mut Io,
         request @ PeerRequest { peer, request_id, .. }: PeerRequest,
         pull: PullRequest,
-        is_scan: bool,
+        priority: PullPriority,
         now: Time,
     ) {
-        let priority = if is_scan { PullPriority::Scan } else { PullPriority::Normal };
         let queue = &mut self.pulls.entry(peer).or_default().queues[priority as usize];
         if queue.len() < MAX_QUEUED_PULLS && pull.is_within_limits() {
             queue.push_back((request, pull));
             self.advance_pulls(io, peer, now);
         } else {
-            let frame = ReplicationFrame::Pulled { request_id, result: Err(OVERLOADED) };
+            let frame = ReplicationFrame::Pulled { request_id, priority, result: Err(OVERLOADED) };
             io.peers.send_frame(peer, PeerFrame::Replication(frame));
         }
     }
@@ -90,7 +83,7 @@ impl ReplicaServer {
 
     /// Starts the reads for which the link to `peer` has room.
     pub(super) fn advance_pulls(&mut self, io: &mut Io, peer: Peer, now: Time) {
-        for priority in [PullPriority::Normal, PullPriority::Scan] {
+        for priority in [PullPriority::Awaited, PullPriority::Normal, PullPriority::Scan] {
             self.start_pull_reads(io, peer, priority, now);
         }
     }
@@ -109,7 +102,7 @@ impl ReplicaServer {
     }
 
     fn start_pull_reads(&mut self, io: &mut Io, peer: Peer, priority: PullPriority, now: Time) {
-        if io.peers.is_congested(peer, now) {
+        if priority != PullPriority::Awaited && io.peers.is_congested(peer, now) {
             return;
         }
         let queued_length = io.peers.get_backlog_length(peer);
@@ -128,7 +121,7 @@ impl ReplicaServer {
             let cost = get_pull_cost(&pull);
             pulls.read_cost += cost;
             self.reads.add((&peer.id).into(), cost);
-            io.workers.send_to_readers(ReadJob::Pull(request, pull, max_bytes));
+            io.workers.send_to_readers(ReadJob::Pull(request, pull, priority, max_bytes));
         }
     }
 }

@@ -21,6 +21,18 @@ const MAX_SHARING_DELAY: Duration = Duration::from_millis(100);
 /// It may then still send one byte for this many.
 const MIN_SHARE_DIVISOR: usize = 4;
 
+/// Backlog that waits this long for its window counts as half utilization.
+const HALF_UTILIZATION_WAIT: Duration = Duration::from_millis(100);
+
+/// How scarce the uplink is. Both fields are zero while it delays no packet.
+pub(super) struct Congestion {
+    /// From 0 to 1.
+    pub utilization: f64,
+    /// The least time between unpaced writes of one socket, which would otherwise take a packet for
+    /// each frame and displace what waits for a window. It is at most the queue that packets meet.
+    pub write_spacing: Duration,
+}
+
 /// The windows of all threads, indexed by [`Traffic`].
 pub(super) struct Uplink([Mutex<UplinkWindow>; 2]);
 
@@ -31,6 +43,21 @@ impl Uplink {
 
     pub fn lock_window(&self, traffic: Traffic) -> MutexGuard<'_, UplinkWindow> {
         self.0[traffic as usize].lock()
+    }
+
+    pub fn get_congestion(&self) -> Congestion {
+        let [live, backlog] = Traffic::ALL.map(|traffic| {
+            let window = self.lock_window(traffic);
+            window.get_standing_wait().map(|wait| (wait, wait.min(window.get_delay_limit())))
+        });
+        let (backlog_wait, backlog_spacing) = backlog.unwrap_or_default();
+        let utilization = backlog_wait.div_duration_f64(backlog_wait + HALF_UTILIZATION_WAIT);
+        match live {
+            Some((_, spacing)) => {
+                Congestion { utilization: 1.0, write_spacing: spacing.max(backlog_spacing) }
+            }
+            None => Congestion { utilization, write_spacing: backlog_spacing },
+        }
     }
 
     /// Gives backlog its share for `live_length` bytes that have waited for `wait`.

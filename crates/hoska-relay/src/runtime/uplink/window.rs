@@ -216,14 +216,10 @@ impl UplinkWindow {
         self.is_enforced(now)
     }
 
-    /// Returns true if the uplink has delayed or dropped packets, and has not been idle since.
-    pub fn is_congested(&self) -> bool {
-        self.last_decrease.is_some()
-    }
-
-    /// Returns how long writes have recently waited for a congested uplink.
-    pub fn get_standing_wait(&self) -> Duration {
-        self.last_decrease.map_or(Duration::ZERO, |_| self.average_wait)
+    /// Returns how long writes have recently waited, or `None` unless the uplink has delayed or
+    /// dropped packets since it was last idle.
+    pub fn get_standing_wait(&self) -> Option<Duration> {
+        self.last_decrease.map(|_| self.average_wait)
     }
 
     fn is_enforced(&self, now: Time) -> bool {
