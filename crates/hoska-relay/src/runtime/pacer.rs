@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::event_loop::{EventLoop, find_socket};
+use super::send_limit::MAX_LIVE_CHUNK_LENGTH;
 use super::tcp_state::TcpState;
 use super::transfer::Transfer;
 use crate::endpoint::{
@@ -20,7 +21,7 @@ const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Input and responses are checked again after this many chunks.
 const CHUNKS_PER_ROUND: usize = 128;
 /// Writes that fit the room exactly would stay as short as the ones that have just left the window,
-/// and waste an uplink that is limited by packets.
+/// and waste an uplink that is limited by packets. A longer segment raises this minimum.
 const MIN_CHUNK_LENGTH: usize = 4 << 10;
 /// Each write counts as this much longer, for its headers and the cost of a packet. Otherwise
 /// hundreds of refusals would fit into the smallest window, and earn backlog nearly nothing.
@@ -187,7 +188,14 @@ impl<E: Endpoint> EventLoop<E> {
             return;
         }
         self.write_buffer.clear();
-        let max_length = max_length.min(socket.send_limit.get_chunk_length());
+        let segment_length = state.map_or(0, |it| it.segment_length.min(MAX_LIVE_CHUNK_LENGTH));
+        let [max_length, segment_length] = [max_length.max(segment_length), segment_length]
+            .map(|length| length.min(socket.send_limit.get_chunk_length()));
+        // A packet costs the same when it is full, so live frames do not wait for one of their own.
+        if traffic == Traffic::Backlog && self.endpoint.has_paced_output(key, Traffic::Live) {
+            let buffer = &mut self.write_buffer;
+            self.endpoint.take_paced_output(key, Traffic::Live, buffer, segment_length, now);
+        }
         self.endpoint.take_paced_output(key, traffic, &mut self.write_buffer, max_length, now);
         self.pacers[traffic as usize].count_write(self.write_buffer.len());
         state.inspect(|state| self.record_write(traffic, key, *state));
