@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// Bounds the factor of [`Pressure::scale_interval`] to about 1,000.
 const MAX_UTILIZATION: f64 = 0.97;
+/// That at half utilization.
+const TIMEOUT_ALLOWANCE: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// Grows without a threshold from 0 on an idle relay, through 1 at half utilization.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -22,5 +25,11 @@ impl Pressure {
     /// Returns the current length of an interval that has `length` at half utilization.
     pub fn scale_interval(self, length: Duration) -> Duration {
         length.mul_f64(self.0)
+    }
+
+    /// Returns how much longer to wait for another relay. This one's own queues delay the response,
+    /// and devices repeat on every other path what has timed out.
+    pub fn get_timeout_allowance(self) -> Duration {
+        self.scale_interval(TIMEOUT_ALLOWANCE).min(MAX_TIMEOUT_ALLOWANCE)
     }
 }

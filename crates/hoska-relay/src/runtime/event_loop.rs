@@ -8,6 +8,7 @@ use std::time::Duration;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use super::dispatch::Dispatcher;
+use super::link_queues::LinkQueues;
 use super::load_meter::LoadMeter;
 use super::mailbox::PollMailbox;
 use super::pacer::Pacer;
@@ -102,6 +103,7 @@ impl<E: Endpoint> EventLoop<E> {
 
     pub fn run(mut self, timer: &StepTimer) -> io::Result<()> {
         let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
+        let mut link_queues = LinkQueues::default();
         let mut load_meter = LoadMeter::new(self.dispatcher.get_time());
         loop {
             let now = self.dispatcher.get_time();
@@ -140,7 +142,11 @@ impl<E: Endpoint> EventLoop<E> {
             self.dispatcher.dispatch(self.endpoint.messages());
             let end = self.dispatcher.get_time();
             if load_meter.record_step(now, end) {
-                let congestion = self.dispatcher.mailboxes().uplink.get_congestion();
+                let uplink = &self.dispatcher.mailboxes().uplink;
+                if !E::HAS_SLOW_PEERS {
+                    *uplink.queue_delay.lock() = link_queues.update(&self.sockets);
+                }
+                let congestion = uplink.get_congestion();
                 self.write_spacing = congestion.write_spacing;
                 self.endpoint.set_pressure(load_meter.finish_period(congestion.utilization, end));
             }

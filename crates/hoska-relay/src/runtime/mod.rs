@@ -8,6 +8,7 @@ mod handshake_table;
 mod http;
 mod http_listener;
 mod instances;
+mod link_queues;
 mod load_meter;
 mod mailbox;
 mod operator;

@@ -16,6 +16,8 @@ pub(super) struct TcpState {
     pub is_stalled: bool,
     pub segment_length: usize,
     pub min_round_trip: Duration,
+    /// The kernel's moving average.
+    pub round_trip: Duration,
 }
 
 impl TcpState {
@@ -42,6 +44,7 @@ impl TcpState {
                 || (info.tcpi_backoff > 0 && info.tcpi_notsent_bytes > 0),
             segment_length: info.tcpi_snd_mss as usize,
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
         })
     }
 

@@ -107,6 +107,7 @@ mod tests {
             segment_length: 1000,
             is_stalled: false,
             min_round_trip: Duration::from_millis(40),
+            round_trip: Duration::from_millis(40),
         }
     }
 

@@ -85,11 +85,12 @@ impl Coordinator {
         now: Time,
     ) {
         query.pending_replicas.retain(|peer| io.peers.is_responsive(*peer));
-        let is_expired = now >= query.started_at + QUERY_TIMEOUT;
+        let allowance = io.peers.pressure().get_timeout_allowance();
+        let is_expired = now >= query.started_at + QUERY_TIMEOUT + allowance;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });
         let is_slow = query.pending_replicas.iter().all(|peer| io.peers.is_suspected(&peer.id))
-            || now >= query.forwarded_at + RETRY_TIMEOUT;
+            || now >= query.forwarded_at + RETRY_TIMEOUT + allowance;
         let needs_replica = query.pending_replicas.is_empty() || (is_slow && !is_page);
         if !is_expired
             && needs_replica

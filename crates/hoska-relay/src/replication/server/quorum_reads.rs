@@ -23,10 +23,6 @@ use crate::workers::{Io, Workers};
 
 /// After this long, a query is answered with the replicas that it has. The edge waits longer.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
-/// A relay under pressure delays its own requests, and a device repeats an answer without a quorum on
-/// every other path. So the timeouts grow with the pressure, by this much at half utilization.
-const PRESSURE_ALLOWANCE: Duration = Duration::from_millis(100);
-const MAX_PRESSURE_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// An admitted query.
 pub(super) struct Read {
@@ -113,8 +109,7 @@ impl PendingRead {
         // the third replica, so its deliveries need not wait for one that is as slow as a silent one.
         let has_majority = 2 * count > topology.get_replica_count();
         let max_delay = if has_majority { QUORUM_TIMEOUT / 2 } else { QUORUM_TIMEOUT };
-        let allowance =
-            peers.pressure().scale_interval(PRESSURE_ALLOWANCE).min(MAX_PRESSURE_ALLOWANCE);
+        let allowance = peers.pressure().get_timeout_allowance();
         let is_late = |(peer, _): &(Peer, usize)| {
             peers.is_silent(*peer, now)
                 || delays.get(peer).is_some_and(|delay| delay.estimate(now) > max_delay + allowance)

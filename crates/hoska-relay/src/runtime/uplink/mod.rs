@@ -21,8 +21,10 @@ const MAX_SHARING_DELAY: Duration = Duration::from_millis(100);
 /// It may then still send one byte for this many.
 const MIN_SHARE_DIVISOR: usize = 4;
 
-/// Backlog that waits this long for its window counts as half utilization.
-const HALF_UTILIZATION_WAIT: Duration = Duration::from_millis(100);
+/// A queue of this length counts as half utilization.
+const HALF_UTILIZATION_DELAY: Duration = Duration::from_millis(15);
+/// The queue that the live window aims for.
+const MAX_WRITE_SPACING: Duration = Duration::from_millis(100);
 
 /// How scarce the uplink is. Both fields are zero while it delays no packet.
 pub(super) struct Congestion {
@@ -33,31 +35,31 @@ pub(super) struct Congestion {
     pub write_spacing: Duration,
 }
 
-/// The windows of all threads, indexed by [`Traffic`].
-pub(super) struct Uplink([Mutex<UplinkWindow>; 2]);
+/// What all threads know about the uplink.
+pub(super) struct Uplink {
+    /// Indexed by [`Traffic`].
+    windows: [Mutex<UplinkWindow>; 2],
+    /// From [`super::link_queues`].
+    pub queue_delay: Mutex<Duration>,
+}
 
 impl Uplink {
     pub fn new(metrics: &Metrics) -> Self {
-        Self(Traffic::ALL.map(|traffic| UplinkWindow::new(traffic, metrics).into()))
+        let windows = Traffic::ALL.map(|traffic| UplinkWindow::new(traffic, metrics).into());
+        Self { windows, queue_delay: Mutex::default() }
     }
 
     pub fn lock_window(&self, traffic: Traffic) -> MutexGuard<'_, UplinkWindow> {
-        self.0[traffic as usize].lock()
+        self.windows[traffic as usize].lock()
     }
 
     pub fn get_congestion(&self) -> Congestion {
-        let [live, backlog] = Traffic::ALL.map(|traffic| {
-            let window = self.lock_window(traffic);
-            window.get_standing_wait().map(|wait| (wait, wait.min(window.get_delay_limit())))
-        });
-        let (backlog_wait, backlog_spacing) = backlog.unwrap_or_default();
-        let utilization = backlog_wait.div_duration_f64(backlog_wait + HALF_UTILIZATION_WAIT);
-        match live {
-            Some((_, spacing)) => {
-                Congestion { utilization: 1.0, write_spacing: spacing.max(backlog_spacing) }
-            }
-            None => Congestion { utilization, write_spacing: backlog_spacing },
-        }
+        let delay = *self.queue_delay.lock();
+        let utilization = match self.lock_window(Traffic::Live).is_congested() {
+            true => 1.0,
+            false => delay.div_duration_f64(delay + HALF_UTILIZATION_DELAY),
+        };
+        Congestion { utilization, write_spacing: delay.min(MAX_WRITE_SPACING) }
     }
 
     /// Gives backlog its share for `live_length` bytes that have waited for `wait`.

@@ -98,8 +98,6 @@ pub(crate) struct UplinkWindow {
     /// The threads that have output to send, in the order of their turns.
     senders: VecDeque<ThreadId>,
     period: Period,
-    /// A moving average of [`Period::max_wait`].
-    average_wait: Duration,
     last_full: Option<Time>,
     /// The window doubles in each period until this is set.
     last_decrease: Option<Time>,
@@ -137,7 +135,6 @@ impl UplinkWindow {
             credit: 0,
             senders: VecDeque::new(),
             period: Period::default(),
-            average_wait: Duration::ZERO,
             last_full: None,
             last_decrease: None,
             increase_count: 0,
@@ -216,10 +213,9 @@ impl UplinkWindow {
         self.is_enforced(now)
     }
 
-    /// Returns how long writes have recently waited, or `None` unless the uplink has delayed or
-    /// dropped packets since it was last idle.
-    pub fn get_standing_wait(&self) -> Option<Duration> {
-        self.last_decrease.map(|_| self.average_wait)
+    /// Returns true if the uplink has delayed or dropped packets, and has not been idle since.
+    pub fn is_congested(&self) -> bool {
+        self.last_decrease.is_some()
     }
 
     fn is_enforced(&self, now: Time) -> bool {
@@ -248,7 +244,6 @@ impl UplinkWindow {
                 std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
             self.finish_period(&period, now);
             self.report_period(&period);
-            self.average_wait = (3 * self.average_wait + period.max_wait.unwrap_or_default()) / 4;
         }
         self.is_enforced(now)
     }
