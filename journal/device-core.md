@@ -56,6 +56,9 @@ A chain of `Deref` implementations would have changed no call site. It was rejec
 | `events` and `groups` | 85,548 equal lines |
 | All three layers | 101,192 equal lines |
 
+Timings before and after `DeviceCore`, at a load of 114 to 199, show no difference but are too noisy to exclude a small one. Catch-up ran at 42,800 and
+38,700 events/s before, and at 41,400 in the one run after that finished. The p99 of `hoska-bench latency` was 68 and 51 ms before, and 38 ms after.
+
 The simulator has no LAN, file system or delayed replies, so only the runtime and process tests cover those. Nothing was built for a browser.
 
 ## Not deleted
