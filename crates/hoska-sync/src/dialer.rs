@@ -161,6 +161,14 @@ impl Dialer {
         Some((&best.entry, get_time(best)))
     }
 
+    /// Returns the first time after `last_time` at which the device may probe an unreachable relay.
+    /// Each has its own phase, because all learn of a failure at once.
+    pub fn get_probe_time(&self, last_time: Time) -> Time {
+        let phase = ABANDON_TIMEOUT * self.inbox.0[0].into() / 256;
+        let elapsed_ns = (last_time + phase).as_nanos() % ABANDON_TIMEOUT.as_nanos();
+        last_time + ABANDON_TIMEOUT - Duration::from_nanos(elapsed_ns as u64)
+    }
+
     pub fn find_retry_time(&self, relay: RelayId) -> Option<Time> {
         self.candidates.iter().find(|it| it.entry.id == relay).map(|it| it.retry_time)
     }

@@ -13,7 +13,7 @@ use hoska_wire::placement::{
 use hoska_wire::{RelayEntry, RelayId, Topic};
 
 use super::{Links, MAIN_CONNECTION_COUNT};
-use crate::dialer::{ABANDON_TIMEOUT, ATTEMPT_STAGGER, MAX_ATTEMPT_COUNT, Need};
+use crate::dialer::{ATTEMPT_STAGGER, MAX_ATTEMPT_COUNT, Need};
 use crate::link::{MIN_TIMEOUT, Phase, Purpose};
 use crate::{ConnectionId, Time};
 
@@ -132,7 +132,7 @@ impl Links {
         let oldest_time = relays.iter().map(|relay| state.probe_times.get(relay)).min()?;
         let time = match state.probe_times.values().max() {
             Some(last_time) if state.probe_count >= relays.len().min(MAX_ATTEMPT_COUNT) => {
-                now.max(*last_time + ABANDON_TIMEOUT)
+                now.max(self.dialer.get_probe_time(*last_time))
             }
             _ => now,
         };

@@ -72,7 +72,7 @@ impl Reconciler {
             let is_awaited = class == Class::Control && self.is_preferred(task.topic);
             self.iter_pending(task.topic, class).any(|other| {
                 let is_ahead = !is_awaited && other.has_differences() && !own.has_differences();
-                other.path != path && (is_ahead || other.is_downloading())
+                other.path != path && !other.is_searching() && (is_ahead || other.is_downloading())
             })
         })
     }

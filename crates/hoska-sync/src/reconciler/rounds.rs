@@ -237,6 +237,9 @@ impl Reconciler {
                 round.difference_time = (!round.open_tasks.is_empty()).then_some(now);
                 round.is_stalled = false;
                 round.open_tasks.insert(task.id, !task.is_bound());
+                if matches!(&task.work, Work::Fetch(fetch) if fetch.tried_paths.len() >= 2) {
+                    round.search_ids.insert(task.id);
+                }
             }
         }
         task
@@ -281,6 +284,7 @@ impl Reconciler {
             if round.path != path && !task.is_bound() {
                 round.first_current_id = self.next_task_id;
             }
+            round.search_ids.remove(&task.id);
             if round.open_tasks.remove(&task.id).is_some() && round.open_tasks.is_empty() {
                 self.idle_rounds.push((task.topic, (class, path)));
             }

@@ -34,6 +34,8 @@ pub(super) struct Round {
     pub may_upload: bool,
     /// The value is true for a download.
     pub open_tasks: BTreeMap<TaskId, bool>,
+    /// The fetches of events that two paths have not supplied. Probably no replica has those.
+    pub search_ids: BTreeSet<TaskId>,
     /// Another round has downloaded events since the tasks below this ID were created.
     pub first_current_id: TaskId,
     /// Other paths that have failed to supply a page.
@@ -78,6 +80,7 @@ impl Round {
             request,
             may_upload,
             open_tasks: BTreeMap::new(),
+            search_ids: BTreeSet::new(),
             first_current_id: 0,
             excluded_paths: Vec::new(),
             requested_keys: BTreeSet::new(),
@@ -97,6 +100,12 @@ impl Round {
 
     pub fn has_differences(&self) -> bool {
         self.difference_time.is_some()
+    }
+
+    /// Returns whether it only asks the remaining paths for events that others have not supplied. That
+    /// lasts as long as the slowest relay takes, so no other round waits for it.
+    pub fn is_searching(&self) -> bool {
+        !self.open_tasks.is_empty() && self.open_tasks.keys().all(|id| self.search_ids.contains(id))
     }
 
     pub fn is_downloading(&self) -> bool {
