@@ -152,8 +152,8 @@ pub(super) struct WorkTable<T> {
     recent_connections: VecDeque<ConnectionId>,
     /// Items whose requests are unlikely to be answered soon.
     released_items: Vec<T>,
-    /// When a hedge has last lost, which delays the next one by a timeout.
-    lost_hedge_time: Option<Time>,
+    /// When a hedge of each priority has last lost, which delays the next one by a timeout.
+    lost_hedge_times: BTreeMap<Priority, Time>,
     /// When a request was last completed that had found half of the window in use, or was the first
     /// since the windows were reset.
     last_busy_time: Option<Time>,
@@ -175,7 +175,7 @@ impl<T: Clone> WorkTable<T> {
             pauses: BTreeMap::new(),
             recent_connections: VecDeque::new(),
             released_items: Vec::new(),
-            lost_hedge_time: None,
+            lost_hedge_times: BTreeMap::new(),
             last_busy_time: None,
             drain_time: Time::ZERO,
             last_advance_time: Time::ZERO,
@@ -332,19 +332,21 @@ impl<T: Clone> WorkTable<T> {
             .for_each(|request| _ = request.expiry_time.get_or_insert(expiry_time));
     }
 
-    /// Lists the overdue requests that may be hedged now, most urgent first. One hedge is active at
-    /// a time, so hedges cannot multiply the load on relays that are all slow.
+    /// Lists the overdue requests that may be hedged now, most urgent first. One hedge of a priority is
+    /// active at a time, so hedges cannot multiply the load on relays that are all slow.
     pub fn list_overdue(&self) -> Vec<RequestKey> {
-        let mut requests = self.requests.values();
         let timeout = self.latency.get_timeout(Duration::ZERO);
-        if self.lost_hedge_time.is_some_and(|time| self.last_advance_time < time + timeout)
-            || requests
-                .any(|request| request.state == RequestState::Active && self.is_hedge(request))
-        {
-            return Vec::new();
-        }
         let mut overdue = Vec::from_iter(&self.requests);
         overdue.retain(|(_, request)| request.state == RequestState::Overdue);
+        let hedges = self.requests.values().filter(|request| {
+            !overdue.is_empty() && request.state == RequestState::Active && self.is_hedge(request)
+        });
+        let hedged_priorities = BTreeSet::from_iter(hedges.map(|request| request.priority));
+        overdue.retain(|(_, Request { priority, .. })| {
+            let lost_time = self.lost_hedge_times.get(priority);
+            !hedged_priorities.contains(priority)
+                && lost_time.is_none_or(|time| self.last_advance_time >= *time + timeout)
+        });
         overdue.sort_by_key(|(_, request)| (request.priority, request.sent_at));
         overdue.into_iter().map(|(key, _)| *key).collect()
     }
@@ -448,7 +450,7 @@ impl<T: Clone> WorkTable<T> {
         let is_unloaded = is_alone || request.snapshots[0].size <= self.limits.min_window;
         self.latency.record_sample(latency, is_unloaded, window_share);
         if state == RequestState::Hedged {
-            self.lost_hedge_time = Some(now);
+            self.lost_hedge_times.insert(request.priority, now);
         }
         let original = request.original.take().and_then(|key| self.get(key));
         if let Some(loser) =
