@@ -225,6 +225,7 @@ impl Dialer {
     /// Delays the next standby after a failure that other devices have noticed at the same time, until
     /// `deadline` at most.
     pub fn delay_replacement(&mut self, deadline: Time, now: Time) {
+        self.forget_old_failures(now);
         if self.relaxed_time.max(self.replacement_time) <= now {
             self.replacement_time = now + self.rng.random_range(REPLACEMENT_DELAY);
         }
@@ -246,8 +247,16 @@ impl Dialer {
         self.candidates.iter_mut().for_each(|candidate| candidate.last_failure_time = None);
     }
 
+    /// Makes the zones decide again among the relays that have failed only during earlier outages.
+    fn forget_old_failures(&mut self, now: Time) {
+        for candidate in &mut self.candidates {
+            candidate.last_failure_time.take_if(|time| now > *time + 2 * ABANDON_TIMEOUT);
+        }
+    }
+
     /// Records that a connection which had worked was lost or demoted.
     pub fn record_loss(&mut self, now: Time) {
+        self.forget_old_failures(now);
         self.losses.increment(now);
         if let Some(excess_count) = self.losses.get(now).checked_sub(TOLERATED_LOSS_COUNT + 1) {
             self.urgent_time = now + CHURN_BACKOFF.draw_delay(excess_count, &mut self.rng);

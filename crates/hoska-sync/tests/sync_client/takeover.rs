@@ -26,6 +26,12 @@ fn measure_message(world: &mut World, devices: [usize; 2], history: &mut History
     world.wait_for_history(devices[1], history, PROMISE)
 }
 
+/// Returns those of the edge and the standby, in a world of three zones.
+fn list_zones(world: &World, device: usize) -> [usize; 2] {
+    let connectivity = world.get_connectivity(device);
+    [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()) % 3)
+}
+
 fn count_frames(world: &World, kind: &str) -> usize {
     world.traffic.get(kind).map_or(0, |(count, _)| *count)
 }
@@ -55,10 +61,6 @@ fn stream_continues_while_a_zone_falls_silent_and_devices_keep_two_zones() {
     let devices =
         Vec::from_iter((0..12).map(|_| world.add_member(LinkProfile::REFERENCE, &history)));
     let zone = world.find_edge(devices[0]) % 3;
-    let list_zones = |world: &World, device: usize| {
-        let connectivity = world.get_connectivity(device);
-        [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()) % 3)
-    };
     world.relays.iter_mut().skip(zone).step_by(3).for_each(|relay| relay.is_silent = true);
     let latency = world.measure_stream(devices[0], &devices[1..], &mut history);
     println!("{latency:?}");
@@ -66,6 +68,22 @@ fn stream_continues_while_a_zone_falls_silent_and_devices_keep_two_zones() {
     for device in devices {
         let zones = list_zones(&world, device);
         assert!(zones[0] != zones[1] && !zones.contains(&zone), "{zones:?}");
+    }
+}
+
+#[test]
+fn device_keeps_two_zones_while_the_zones_fail_in_turn() {
+    let (mut world, history) = (World::with_zones(6, 3), History::new(1, 1));
+    world.add_sender(&history);
+    let device = world.add_member(LinkProfile::REFERENCE, &history);
+    for _ in 0..6 {
+        let zone = world.find_edge(device) % 3;
+        for is_silent in [true, false] {
+            world.relays.iter_mut().skip(zone).step_by(3).for_each(|it| it.is_silent = is_silent);
+            world.run_for(2 * PROMISE);
+        }
+        let zones = list_zones(&world, device);
+        assert_ne!(zones[0], zones[1]);
     }
 }
 
