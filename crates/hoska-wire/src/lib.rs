@@ -27,11 +27,3 @@ pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};
 pub use envelope::{Class, Envelope, EnvelopeError, Epoch, Header, KeySeal, Seal, Wrap};
 pub use id::{EventId, KeyPrefix, ShortId, Topic, WrapHint};
 pub use network::{Credential, Network};
-
-/// Returns whether `HOSKA_FAILOVER` selects this alternative of `journal/takeovers.md`: `deliver`,
-/// `announce`, `publish` or `none`.
-pub fn is_failover_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("HOSKA_FAILOVER").unwrap_or_default());
-    *VARIANT == name
-}

@@ -267,15 +267,7 @@ impl Shard {
 
     pub(super) fn deliver_event(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
         let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
-        if hoska_wire::is_failover_variant("announce") {
-            let frame = SharedFrame::encode_announcement(vec![envelope.id().to_short()]);
-            for auditor in &state.auditors {
-                if let Some(session) = self.sessions.get_mut(auditor.connection) {
-                    session.outbox.push_live(auditor.handle, &frame, now);
-                    self.scheduler.write_soon(auditor.connection, &mut session.schedule, now);
-                }
-            }
-        } else if !state.auditors.is_empty() {
+        if !state.auditors.is_empty() {
             if state.unannounced_ids.is_empty() {
                 self.unannounced_topics.push(envelope.topic());
             }

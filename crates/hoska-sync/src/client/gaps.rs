@@ -97,8 +97,6 @@ impl Client {
             self.links.get_mut(edge).into_iter().for_each(|edge| edge.expect_frame(now));
         }
         let grace_period = MAX_GRACE_PERIOD.min(self.links.get_delivery_timeout(now) * 3 / 2);
-        let is_immediate = hoska_wire::is_failover_variant("announce");
-        let grace_period = if is_immediate { Duration::from_millis(30) } else { grace_period };
         for announcement in self.streams.take_missing_events(store, grace_period, now)? {
             let Announcement { connection, topic, ids, is_overdue } = announcement;
             if is_overdue {

@@ -142,7 +142,6 @@ impl Client {
         let mut new_connections = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {
             let is_edge = Some(connection) == edge && self.pause_end_time.is_none();
-            let is_edge = is_edge || hoska_wire::is_failover_variant("deliver");
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
             match self.sessions.get_mut(&connection) {
                 Some(session) if session.mode == mode => continue,

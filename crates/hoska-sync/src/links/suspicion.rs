@@ -63,11 +63,6 @@ impl Links {
     /// Names to the edge and the standby each other's relay. With `is_paused`, the device takes no
     /// deliveries. Call it after the modes have been sent.
     pub fn send_partners(&mut self, is_paused: bool) {
-        if hoska_wire::is_failover_variant("none") {
-            return;
-        }
-        let is_paused =
-            is_paused || ["deliver", "announce"].into_iter().any(hoska_wire::is_failover_variant);
         let Some((edge, standby)) = self.edge().zip(self.standby()) else { return };
         for (connection, other) in [(edge, standby), (standby, edge)] {
             let relay = to_relay_prefix(&self.links[&other].relay);

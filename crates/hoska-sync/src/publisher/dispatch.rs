@@ -71,17 +71,7 @@ impl Publisher {
                 .into_iter()
                 .find_map(|key| Some((key, self.assign_batch(key, links, paths, now)?)));
             match assignment {
-                Some((key, Assignment::Send(path))) => {
-                    let is_copied = hoska_wire::is_failover_variant("publish")
-                        && self
-                            .table
-                            .get(key)
-                            .is_some_and(|it| it.length < 2048 && it.requests.is_empty());
-                    self.send_batch(links, key, path, None, now);
-                    if let Some(&other) = paths.iter().find(|other| is_copied && **other != path) {
-                        self.send_batch(links, key, other, None, now);
-                    }
-                }
+                Some((key, Assignment::Send(path))) => self.send_batch(links, key, path, None, now),
                 Some((key, Assignment::Exhausted)) => self.finish_pass(key, now),
                 None => break,
             }
