@@ -15,6 +15,7 @@ use crate::Environment;
 use crate::groups::merge_schedule::MergeSchedule;
 use crate::ingest::repair::AnswerLog;
 use crate::membership::batches::ChangeBatches;
+use crate::membership::review_delays::ReviewDelays;
 use crate::outbox::uploads::SaveConditions;
 use crate::sealing::evidence::{RatificationWaits, SyncEvidence};
 use crate::sync_clock::SyncClock;
@@ -32,6 +33,7 @@ pub struct Memory {
     pub recovery_inbox: Option<RecoveryInbox>,
     pub merge_schedule: MergeSchedule,
     pub change_batches: ChangeBatches,
+    pub review_delays: ReviewDelays,
     /// This device's last key of each group and when it was made, if its upload started at once.
     pub live_keys: BTreeMap<Topic, (EventId, SyncTime)>,
     /// Other users' devices that were sent the current version of the user's log, by group.
@@ -107,6 +109,7 @@ impl Memory {
             recovery_inbox: None,
             merge_schedule: MergeSchedule::default(),
             change_batches: ChangeBatches::default(),
+            review_delays: ReviewDelays::default(),
             live_keys: BTreeMap::new(),
             log_delegates: BTreeSet::new(),
             groups_with_work: BTreeSet::new(),

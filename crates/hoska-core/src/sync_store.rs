@@ -346,6 +346,7 @@ impl SyncStore for Engine {
             self.memory.rotation_delay,
             self.memory.merge_schedule.get_delay(),
             self.memory.change_batches.get_delay(),
+            self.memory.review_delays.get_delay(),
             confirmation_delay,
         ];
         delays.into_iter().flatten().min().map(|delay| delay.max(MIN_POLL_INTERVAL))
@@ -361,10 +362,13 @@ impl SyncStore for Engine {
 
     fn poll_requests(&mut self, elapsed: Duration) -> Result<Vec<Request>, Error> {
         self.memory.ratification_waits.advance(elapsed);
+        if self.memory.review_delays.advance(elapsed) {
+            self.memory.rotation_delay = Some(Duration::ZERO);
+        }
         let rotation_delay = self.memory.rotation_delay.map(|delay| delay.saturating_sub(elapsed));
         let requests = self.transact(|transaction| {
             if rotation_delay == Some(Duration::ZERO) {
-                transaction.load_group_work()?;
+                transaction.load_due_group_work()?;
             }
             transaction.poll_requests(elapsed)
         })?;

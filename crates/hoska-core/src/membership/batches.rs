@@ -3,7 +3,7 @@
 //!
 //! A key has a wrap for every device, so it can occupy the uplink for seconds. A change that is requested
 //! meanwhile could not leave the device anyway. It stays queued until relays have answered the upload of the
-//! previous key of its kind, and is then sealed with the others. A draft or an export ends that wait.
+//! device's last key, and is then sealed with the others. A draft or an export ends that wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use hoska_base::Error;
 use hoska_base::model::{GroupId, UserId};
 use hoska_group::{Group, Role};
-use hoska_wire::{EventId, Topic};
+use hoska_wire::Topic;
 
 use crate::Engine;
 use crate::transaction::Transaction;
@@ -21,23 +21,27 @@ pub const MAX_BATCH_DELAY: Duration = Duration::from_secs(5);
 /// Keeps the event of a batch far below the length of an envelope.
 pub(crate) const MAX_BATCH_USER_COUNT: usize = 64;
 
-/// Each kind waits only for its own previous key, so neither starves the other.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ChangeKind {
     Removal,
     Addition,
 }
 
-/// The keys of this device's latest changes. It is not stored: after a start, no change waits.
+/// The groups in which this device has just made a change. It is not stored: after a start, no change waits.
 #[derive(Default)]
 pub struct ChangeBatches {
-    batches: BTreeMap<(Topic, ChangeKind), Batch>,
+    batches: BTreeMap<Topic, Batch>,
 }
 
+#[derive(Default)]
 struct Batch {
-    previous_key: EventId,
     /// The time until it is sealed in any case, or `None` while it has no change.
     remaining: Option<Duration>,
+    has_removals: bool,
+    has_additions: bool,
+    /// Whether the additions of the previous batch are still queued. They need a sync, and do not wait
+    /// for the keys that removals have made meanwhile.
+    are_additions_due: bool,
 }
 
 impl ChangeBatches {
@@ -47,18 +51,20 @@ impl ChangeBatches {
     }
 
     pub fn has_changes(&self, topic: Topic, kind: ChangeKind) -> bool {
-        self.batches.get(&(topic, kind)).is_some_and(|batch| batch.remaining.is_some())
+        self.batches.get(&topic).is_some_and(|batch| match kind {
+            ChangeKind::Removal => batch.has_removals,
+            ChangeKind::Addition => batch.has_additions,
+        })
     }
 
     pub fn has_any_changes(&self, topic: Topic) -> bool {
-        self.has_changes(topic, ChangeKind::Removal)
-            || self.has_changes(topic, ChangeKind::Addition)
+        self.batches.get(&topic).is_some_and(|batch| batch.remaining.is_some())
     }
 }
 
 impl Engine {
     /// Like [`Self::remove_member`] for another user, except while this device is uploading the key of an
-    /// earlier removal. The removal is then queued for the next batch, and the result is true. Nothing is
+    /// earlier change. The removal is then queued for the next batch, and the result is true. Nothing is
     /// sealed for the user meanwhile. [`Self::finish_batched_removal`] returns its outcome.
     pub fn remove_in_batch(&mut self, group_id: GroupId, user_id: UserId) -> Result<bool, Error> {
         self.discard_reviews(user_id);
@@ -104,68 +110,70 @@ impl Engine {
 }
 
 impl Transaction<'_> {
-    /// Starts the next batch of `kind`. Call it after sealing such a change and its key.
+    /// Starts the next batch. Call it after sealing a change of `kind` and its key.
     pub(crate) fn start_batch(&mut self, topic: Topic, kind: ChangeKind) {
-        let Some(previous_key) = self.memory.find_live_key(topic) else { return };
-        let batch = self.memory.change_batches.batches.entry((topic, kind));
-        // The changes that still wait keep their deadline.
-        batch.or_insert(Batch { previous_key, remaining: None }).previous_key = previous_key;
+        if self.memory.find_live_key(topic).is_some() {
+            let batch = self.memory.change_batches.batches.entry(topic).or_default();
+            batch.are_additions_due &= kind != ChangeKind::Addition;
+        }
     }
 
-    /// Returns true if a change of `kind` would wait for its batch.
-    pub(crate) fn is_batch_open(&self, topic: Topic, kind: ChangeKind) -> Result<bool, Error> {
-        let Some(batch) = self.memory.change_batches.batches.get(&(topic, kind)) else {
-            return Ok(false);
-        };
-        Ok(self.memory.is_connected()
-            && self.uploads.awaits_first_answer(batch.previous_key)?
+    /// Returns true if this device has made a change, and is still uploading that key or a later one.
+    fn is_batch_open(&self, topic: Topic) -> Result<bool, Error> {
+        let Some(&(key_id, _)) = self.memory.live_keys.get(&topic) else { return Ok(false) };
+        Ok(self.memory.change_batches.batches.contains_key(&topic)
+            && self.memory.is_connected()
+            && self.uploads.awaits_first_answer(key_id)?)
+    }
+
+    /// Returns true if a change that could be sealed now waits for its batch. It does not if anything
+    /// that is queued behind it could be sealed too.
+    pub(crate) fn awaits_batch(&self, topic: Topic) -> Result<bool, Error> {
+        let batch = self.memory.change_batches.batches.get(&topic);
+        Ok(batch.is_some_and(|batch| !batch.are_additions_due)
+            && self.is_batch_open(topic)?
             && !self.operations.has_drafts(topic)?)
     }
 
-    /// Returns true if queued changes of `kind` wait for their batch.
-    pub(crate) fn awaits_batch(&self, topic: Topic, kind: ChangeKind) -> Result<bool, Error> {
-        Ok(self.memory.change_batches.has_changes(topic, kind)
-            && self.is_batch_open(topic, kind)?)
-    }
-
-    /// Records that a queued change waits for the open batch of `kind`.
+    /// Records that a queued change of `kind` waits for the open batch.
     pub(crate) fn join_batch(&mut self, topic: Topic, kind: ChangeKind) {
-        if let Some(batch) = self.memory.change_batches.batches.get_mut(&(topic, kind)) {
+        if let Some(batch) = self.memory.change_batches.batches.get_mut(&topic) {
             batch.remaining.get_or_insert(MAX_BATCH_DELAY);
+            batch.has_removals |= kind == ChangeKind::Removal;
+            batch.has_additions |= kind == ChangeKind::Addition;
         }
     }
 
     /// Advances the deadlines by `elapsed`, and ends the batches that no longer wait. Removals need no
     /// sync, so they are sealed at once.
     pub fn poll_batches(&mut self, elapsed: Duration) -> Result<(), Error> {
-        for key @ (topic, kind) in
-            Vec::from_iter(self.memory.change_batches.batches.keys().copied())
-        {
-            let is_open = self.is_batch_open(topic, kind)?;
-            let batches = &mut self.memory.change_batches.batches;
-            let Some(batch) = batches.get_mut(&key) else { continue };
+        for topic in Vec::from_iter(self.memory.change_batches.batches.keys().copied()) {
+            let is_open = self.is_batch_open(topic)?;
+            let Some(batch) = self.memory.change_batches.batches.get_mut(&topic) else { continue };
             batch.remaining = batch.remaining.map(|delay| delay.saturating_sub(elapsed));
-            if is_open && batch.remaining != Some(Duration::ZERO) {
-                continue;
+            match batch.remaining {
+                None if !is_open => _ = self.memory.change_batches.batches.remove(&topic),
+                Some(delay) if !is_open || delay.is_zero() => self.end_batch(topic)?,
+                _ => {}
             }
-            let previous_key = batch.previous_key;
-            if batch.remaining.is_some() {
-                self.memory.groups_with_work.insert(topic);
-                if kind == ChangeKind::Removal {
-                    self.run_queued_removals(topic)?;
-                }
-            }
-            // Sealing starts the next batch.
-            let batches = &mut self.memory.change_batches.batches;
-            let next = batches.remove(&key).filter(|batch| batch.previous_key != previous_key);
-            batches.extend(next.map(|batch| (key, Batch { remaining: None, ..batch })));
         }
+        Ok(())
+    }
+
+    fn end_batch(&mut self, topic: Topic) -> Result<(), Error> {
+        self.memory.groups_with_work.insert(topic);
+        if self.memory.change_batches.has_changes(topic, ChangeKind::Removal) {
+            self.run_queued_removals(topic)?;
+        }
+        let are_additions_due = !self.list_queued_grants(topic)?.is_empty();
+        let next = Batch { are_additions_due, ..Batch::default() };
+        self.memory.change_batches.batches.insert(topic, next);
         Ok(())
     }
 
     /// Queues the removal of `user` and returns true, if it can wait for an open batch.
     fn join_removal_batch(&mut self, topic: Topic, user: UserId) -> Result<bool, Error> {
-        if !self.is_batch_open(topic, ChangeKind::Removal)?
+        if !self.is_batch_open(topic)?
             || !self.groups.is_live_in(topic)?
             || !can_remove_in_batch(
                 &*self.groups.get_joined_group(topic)?,

@@ -195,7 +195,7 @@ impl Transaction<'_> {
         let joins_batch = timing == Timing::AfterSync
             && has_joiner
             && !admission.is_readmission
-            && self.is_batch_open(topic, ChangeKind::Addition)?;
+            && self.awaits_batch(topic)?;
         match self.find_sealing_blocker(topic, Subject::Grant(admission), timing)? {
             Ok(permit) if !follows_drafts && !joins_batch => {
                 return self.grant(&permit, admission, role);

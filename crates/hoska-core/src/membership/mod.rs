@@ -16,6 +16,7 @@ pub(crate) mod queued_changes;
 pub(crate) mod queued_removals;
 pub(crate) mod removal_reports;
 pub(crate) mod reverted_removals;
+pub(crate) mod review_delays;
 pub(crate) mod reviews;
 pub(crate) mod unchecked_grants;
 pub(crate) mod unconfirmed_grants;

@@ -518,7 +518,7 @@ impl Transaction<'_> {
         }
         let verdict = self.find_sealing_blocker(topic, Subject::Grant(&admission), timing)?;
         let is_addition = role == Role::Member && !is_readmission && timing == Timing::AfterSync;
-        if verdict.is_ok() && is_addition && self.is_batch_open(topic, ChangeKind::Addition)? {
+        if verdict.is_ok() && is_addition && self.awaits_batch(topic)? {
             self.join_batch(topic, ChangeKind::Addition);
             return Ok(Err(SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new())));
         }

@@ -40,6 +40,7 @@ impl Transaction<'_> {
                 || self.deferred_events.has_queued_invitations(topic)?);
         self.gate.execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
         self.memory.history_deadlines.remove(&topic);
+        self.memory.review_delays.stop(topic);
         // It counts as unsaved until a sync, because newer members may need a merging key to open it.
         self.groups.require_rotation(topic)?;
         self.memory.groups_with_work.insert(topic);
@@ -63,6 +64,14 @@ impl Transaction<'_> {
     pub fn schedule_review(&mut self, group: &Group) -> Result<(), Error> {
         let (topic, user) = (group.id(), self.get_user_id()?);
         if self.has_review(topic)? {
+            // Drafts wait for a ratification.
+            if self.memory.review_delays.is_running(topic)
+                && group.list_decisions(user, SyncProgress::Control, &[]).is_empty()
+                && !group.is_successor(user)
+                && self.list_unnotified(group)?.is_empty()
+            {
+                self.memory.review_delays.postpone(topic, group.count_changes());
+            }
             return Ok(());
         }
         if !has_pending_decision(group, user) && self.list_unnotified(group)?.is_empty() {
@@ -73,15 +82,18 @@ impl Transaction<'_> {
         let admin_count = members.filter(|member| group.is_admin(member.user)).count() as u32;
         let jitter =
             (REVIEW_JITTER_PER_ADMIN * admin_count).mul_f32(self.memory.environment.rng.random());
-        self.limit_work_delay(REVIEW_DELAY + jitter);
+        self.memory.review_delays.start(topic, REVIEW_DELAY + jitter, group.count_changes());
         Ok(())
     }
 
-    /// Makes every scheduled review work of its group.
+    /// Makes every review work of its group, unless its delay is running.
     pub(crate) fn load_reviews(&mut self) -> Result<(), Error> {
         let rows: Vec<([u8; 32], bool)> =
             self.gate.query_all("SELECT topic, is_due FROM reviews", [], |row| row.try_into())?;
         for (topic, is_due) in rows {
+            if self.memory.review_delays.is_running(Topic(topic)) {
+                continue;
+            }
             self.memory.groups_with_work.insert(Topic(topic));
             if !is_due {
                 self.gate.execute("UPDATE reviews SET is_due = 1 WHERE topic = ?", [topic])?;
@@ -332,6 +344,7 @@ impl Transaction<'_> {
             }
             self.unverified_imports.delete_topic(topic, &mut self.memory.changes)?;
         }
+        self.memory.review_delays.stop(topic);
         self.memory.groups_awaiting_history.remove(&topic);
         self.memory.history_deadlines.remove(&topic);
         Ok(())

@@ -62,7 +62,8 @@ impl Transaction<'_> {
             self.release_admissions(topic)?;
         }
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
-        if timing == Timing::Immediate || !self.awaits_batch(topic, ChangeKind::Removal)? {
+        let is_batched = self.memory.change_batches.has_changes(topic, ChangeKind::Removal);
+        if timing == Timing::Immediate || !is_batched || !self.awaits_batch(topic)? {
             self.run_queued_removals(topic)?;
         }
         // An exclusion requests a round. Without that wait, its review would decide as for an export.
@@ -137,6 +138,12 @@ impl Transaction<'_> {
 
     /// Marks the groups that have an outbox, or need a rotation or review, as having work.
     pub fn load_group_work(&mut self) -> Result<(), Error> {
+        self.memory.review_delays = Default::default();
+        self.load_due_group_work()
+    }
+
+    /// Like [`Self::load_group_work`], without the reviews whose delays are running.
+    pub fn load_due_group_work(&mut self) -> Result<(), Error> {
         let read_topics = |query| {
             self.gate.query_all(query, [], |row| row.get(0).map(Topic)).map(BTreeSet::from_iter)
         };

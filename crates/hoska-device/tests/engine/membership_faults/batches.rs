@@ -108,6 +108,37 @@ fn batched_removal_is_sealed_after_five_seconds_without_an_answer_or_a_sync() {
 }
 
 #[test]
+fn draft_that_waits_for_a_sync_does_not_end_a_batch() {
+    let (mut alice, group, mut members) = start_admin();
+    remove_members(&mut alice, group, &mut members[..1]);
+    alice.queue_draft(group, build_message("after"));
+    assert_eq!(remove_members(&mut alice, group, &mut members[1..3]), [true, true]);
+}
+
+#[test]
+fn other_admin_makes_no_cutoff_until_a_burst_pauses() {
+    let (mut alice, group, [mut bob, targets @ ..]) = start_admin();
+    alice.add_members(group, &[bob.get_contact()], Role::Admin).unwrap();
+    bob.pull(&mut alice);
+    bob.finish_sync(group);
+    let upload_count = list_uploads(&mut bob).len();
+    let wait = |bob: &mut Peer, seconds| {
+        bob.poll_requests(Duration::from_secs(seconds)).unwrap();
+        bob.mark_synced(group);
+        bob.set_history_confirmed(group, true);
+        bob.finish_work();
+    };
+    for mut target in targets {
+        alice.remove(group, &mut target);
+        bob.deliver(list_uploads(&mut alice));
+        wait(&mut bob, 2);
+        assert_eq!(list_uploads(&mut bob).len(), upload_count);
+    }
+    wait(&mut bob, 2);
+    assert!(list_uploads(&mut bob).len() > upload_count);
+}
+
+#[test]
 fn removal_is_not_batched_without_a_connection() {
     let (mut alice, group, mut members) = start_admin();
     remove_members(&mut alice, group, &mut members[..1]);
