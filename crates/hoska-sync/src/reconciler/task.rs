@@ -15,6 +15,9 @@ pub(super) const QUERY_OVERHEAD: usize = 380;
 /// The same for one range and its difference.
 const COMPARISON_LENGTH: usize = 110;
 
+/// A shorter history of control events fits into one window, and so into one answer.
+const MIN_SPLIT_PAGE_COUNT: u64 = 4;
+
 /// The payload of one packet. A transfer of this length costs little.
 pub(super) const PACKET_LENGTH: usize = 1400;
 
@@ -216,15 +219,29 @@ impl Task {
 
     /// Reduces the task to about one page and returns the rest, which can be read in parallel.
     /// Of messages it keeps the newest. Control events are read in order, because each depends on
-    /// earlier ones.
+    /// earlier ones. A joiner holds them all until its own key, so it reads two halves in parallel.
     pub fn split_off_rest(&mut self, page: PageSize) -> Option<Self> {
         let (page_count, mut rank) = (page.count_events(), self.rank);
         let rest = match &mut self.work {
+            Work::Read(read) if read.range.class == Class::Control => {
+                let is_whole_history =
+                    (read.range.first, read.skip) == (0, 0) && read.range.last > 0;
+                if !is_whole_history
+                    || read.expected_count <= MIN_SPLIT_PAGE_COUNT * page_count as u64
+                {
+                    return None;
+                }
+                let range = Range { first: read.range.last / 2 + 1, ..read.range };
+                read.expected_count = read.expected_count.div_ceil(2);
+                let later_half = Read { range, ..*read };
+                (read.range.last, read.end) = (range.first - 1, None);
+                Work::Read(later_half)
+            }
             Work::Read(read) => {
                 let epoch_count = u64::from(read.range.last - read.range.first) + 1;
                 let count_per_epoch = read.expected_count.div_ceil(epoch_count).max(1);
                 let kept_epoch_count = (page_count as u64 / count_per_epoch).max(1);
-                if kept_epoch_count >= epoch_count || read.range.class == Class::Control {
+                if kept_epoch_count >= epoch_count {
                     return None;
                 }
                 let range =

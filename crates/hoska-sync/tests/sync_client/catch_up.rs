@@ -251,3 +251,18 @@ fn members_are_asked_only_for_events_that_a_relay_has_denied() {
     world.run_until(PROMISE, |world| !world.devices[sender].store.broadcasts.is_empty());
     assert_eq!(world.devices[sender].store.broadcasts[0], build_request(vec![lost_id]));
 }
+
+#[test]
+fn joiner_reads_control_events_without_an_idle_round_trip_per_page() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    (0..400).for_each(|_| history.rotate_key());
+    world.add_sender(&history);
+    let device = world.add_device(LinkProfile::new(400, 240, 60), &[]);
+    world.run_for(PROMISE);
+    let received_bytes = world.get_connectivity(device).received_bytes;
+    world.get_store(device).set_topic(history.topic, TopicMode::Subscribed);
+    let elapsed = world.wait_for_history(device, &history, 2 * PROMISE);
+    let link_time = (world.get_connectivity(device).received_bytes - received_bytes) as f64 / 30e3;
+    println!("{elapsed:?}, of which the link needs {link_time} s");
+    assert!(elapsed.as_secs_f64() < link_time + 4.0 * 0.4);
+}
