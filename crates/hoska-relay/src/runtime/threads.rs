@@ -155,6 +155,8 @@ fn run_replica(
             }
         }
         replica.advance(now)?;
+        replica.forward_staged_events();
+        dispatcher.dispatch(&mut replica.messages);
         replica.commit(now)?;
     }
 }
