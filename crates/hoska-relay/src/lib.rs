@@ -16,9 +16,6 @@
 
 pub mod admin;
 mod admission;
-/// An experiment: pushes messages after validation, in parallel to their fsync.
-static IS_PUSH_EARLY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("HOSKA_EARLY_PUSH").is_some());
 pub mod config;
 mod context;
 mod cost;

@@ -116,7 +116,6 @@ pub(crate) enum RouterInput {
         requester: Requester,
         cost: usize,
     },
-    Staged(Vec<Envelope>),
     Committed {
         /// The events to push to the subscribed edges, dependencies first.
         pushes: Vec<Envelope>,

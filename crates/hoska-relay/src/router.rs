@@ -254,9 +254,6 @@ impl Endpoint for Router {
             RouterInput::ReadDone { peer, frame, requester, cost } => {
                 replica.finish_read(io, peer, frame, requester, cost, now)
             }
-            RouterInput::Staged(events) => {
-                replica.subscriptions.push_staged(&mut io.peers, &events)
-            }
             RouterInput::Committed { pushes, digest_changes } => {
                 replica.subscriptions.push_commit(&mut io.peers, &pushes, digest_changes, now)
             }

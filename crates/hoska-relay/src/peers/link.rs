@@ -407,10 +407,7 @@ impl Peers {
 
     /// Queues `frame` for each peer, encoding it at most once.
     pub fn send_to_all(&mut self, peers: impl IntoIterator<Item = Peer>, frame: PeerFrame) {
-        let is_deferred = matches!(
-            frame,
-            PeerFrame::Push { .. } | PeerFrame::Digest { .. } | PeerFrame::Resend { .. }
-        );
+        let is_deferred = matches!(frame, PeerFrame::Push { .. } | PeerFrame::Digest { .. });
         let (mut encoding, mut is_for_self) = (None, false);
         for peer in peers {
             let Some(connection) = peer.link else {

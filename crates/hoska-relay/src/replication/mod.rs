@@ -181,13 +181,6 @@ impl Replica {
         self.writer.staged_length() >= MAX_COMMIT_LENGTH
     }
 
-    /// Passes the staged events to the router before their commit.
-    pub fn forward_staged_events(&mut self) {
-        if *crate::IS_PUSH_EARLY && !self.staged_pushes.is_empty() {
-            self.send_to_router(RouterInput::Staged(self.staged_pushes.clone()));
-        }
-    }
-
     /// Syncs the staged events to disk, and then sends everything that waited for that.
     pub fn commit(&mut self, now: Time) -> Result<()> {
         let staged_length = self.writer.staged_length();

@@ -155,8 +155,6 @@ fn run_replica(
             }
         }
         replica.advance(now)?;
-        replica.forward_staged_events();
-        dispatcher.dispatch(&mut replica.messages);
         replica.commit(now)?;
     }
 }

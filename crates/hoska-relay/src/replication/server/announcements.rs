@@ -77,11 +77,6 @@ impl Announcements {
         self.edges.insert(connection, Edge { peer, partitions, unsent: Vec::new() });
     }
 
-    pub fn is_announced(&self, peer: Peer, topic: &Topic) -> bool {
-        let edge = peer.link.and_then(|connection| self.edges.get(&connection));
-        edge.is_some_and(|it| it.partitions.contains(get_partition(topic)))
-    }
-
     pub fn remove_edge(&mut self, peer: Peer) {
         self.edges.retain(|_, edge| edge.peer != peer);
     }
@@ -97,14 +92,8 @@ impl Announcements {
     ) -> Vec<Peer> {
         let (topic, mut other_edges) = (messages[0].topic(), Vec::new());
         for &peer in edges {
-            let edge = peer.link.map(|connection| {
-                let (partitions, unsent) = Default::default();
-                self.edges.entry(connection).or_insert(Edge { peer, partitions, unsent })
-            });
-            let partition = get_partition(&topic);
-            let Some(edge) =
-                edge.filter(|it| *crate::IS_PUSH_EARLY || it.partitions.contains(partition))
-            else {
+            let edge = peer.link.and_then(|connection| self.edges.get_mut(&connection));
+            let Some(edge) = edge.filter(|it| it.partitions.contains(get_partition(&topic))) else {
                 other_edges.push(peer);
                 continue;
             };

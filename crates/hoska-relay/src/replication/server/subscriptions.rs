@@ -117,16 +117,6 @@ impl Subscriptions {
         }
     }
 
-    /// Sends the payloads of messages, which no digest includes until they are announced.
-    pub fn push_staged(&self, peers: &mut Peers, events: &[Envelope]) {
-        for event in events.iter().filter(|event| event.header().class == Class::Message) {
-            let (topic, id, envelope) = (event.topic(), event.id(), event.bytes().clone());
-            let edges = self.topics.get(&topic).into_iter().flat_map(|it| it.edges.iter().copied());
-            let edges = edges.filter(|edge| !self.announcements.is_announced(*edge, &topic));
-            peers.send_to_all(edges, PeerFrame::Resend { topic, id, envelope });
-        }
-    }
-
     pub fn resend_messages(&self, peers: &mut Peers, edge: Peer, events: Vec<(Topic, EventId)>) {
         self.pushed_events.inc_by(self.announcements.resend_messages(peers, edge, events) as u64);
     }
