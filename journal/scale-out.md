@@ -15,7 +15,7 @@ Light clients with the reference load's conversation sizes, and 40 users and 6 e
 Each cell is the median and range of three alternating runs on an idle 32-core virtual machine. Every run had a clean check.
 
 Before is 4c394d8e. After is the commit "Do no work per relay in the ticks of a healthy network", before a rebase. **It also has the failure detector, the leases and
-[coalescing under pressure](coalescing-under-pressure.md)**, which all add CPU time at light load.
+coalescing under pressure**, which all add CPU time at light load.
 
 ## Results
 
@@ -65,6 +65,8 @@ Delaying pushes would meet the ratio, and would spend milliseconds of every deli
 | Heartbeats every 400 ms, which the lease watermarks replace; at most ten measuring probes a second; no loop over the evidence or all links in a healthy tick | The idle table; not timed separately |
 
 A link now counts as silent after 0.7 s, from 0.5. That delays only the suspicion of a single cut link that no watcher probes.
+
+Skipping the status in healthy ticks also skipped the readiness, which had noticed damaged events only that way. All tests passed, and `repro/relay/unread_log_range_counts_as_replicated.py` found it.
 
 ### Choices for the pusher
 

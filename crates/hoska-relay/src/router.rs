@@ -314,6 +314,8 @@ impl Endpoint for Router {
         self.replica.advance(&mut self.io, now);
         self.edge.advance(&mut self.io, now);
         self.finish_step(now);
+        // The replica's thread changes the count of damaged events without a message.
+        self.report_readiness();
     }
 
     fn get_deadline(&self) -> Time {

@@ -97,6 +97,17 @@ fn corrupt_records_are_replaced_from_peers_whether_or_not_they_are_read() {
 }
 
 #[test]
+fn readiness_follows_damage_while_no_link_changes() {
+    let mut cluster = Cluster::start(1);
+    cluster.publish_events(0, &Group::new(1).control_events);
+    let storage = cluster.nodes[0].storage.clone();
+    storage.fail_reads_at(storage.get_log_length() - 1);
+    cluster.wait_until("the scrub finds the damage", |it| !it.get_status(0).is_ready);
+    storage.fail_reads_at(u64::MAX);
+    cluster.wait_until("the record is readable", |it| it.get_status(0).is_ready);
+}
+
+#[test]
 fn scrub_returns_to_old_records_while_the_last_topic_grows() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);
