@@ -13,7 +13,7 @@ use crate::sealing::{add_author, can_seal, seal_draft};
 use crate::world::{LinkProfile, PROMISE, World};
 
 fn start_world(relay_count: u8, profile: LinkProfile) -> (World, History, [usize; 2]) {
-    let (mut world, history) = (World::new(relay_count), History::new(1, 10));
+    let (mut world, history) = (World::with_zones(relay_count, 3), History::new(1, 10));
     // A single relay saves nothing, so this does not wait for receipts.
     let admin = world.add_device(LinkProfile::FAST, &[history.topic]);
     world.get_store(admin).queue_uploads(&history.events);
@@ -91,6 +91,58 @@ fn lease_continues_while_any_two_other_replicas_are_silent() {
         }
         assert_eq!(measure_lapse(&mut world, author, history.topic, 3 * PROMISE), Duration::ZERO);
     }
+}
+
+/// Silences the selected relays at each phase of the renewals, and returns the lapse after each.
+fn measure_failovers(select_relays: fn([usize; 2]) -> Vec<usize>) -> Vec<Duration> {
+    let (mut world, history, [_, author]) = start_world(12, LinkProfile::REFERENCE);
+    let mut lapses = Vec::new();
+    for index in 0..21 {
+        let relays = select_relays(find_connected_relays(&world, author));
+        let get_sync_time = |world: &World| world.devices[author].store.sync_times[&history.topic];
+        // The second of two renewals is that of either connection.
+        for _ in 0..1 + index % 2 {
+            let sync_time = get_sync_time(&world);
+            world.run_until(PROMISE, |world| get_sync_time(world) > sync_time);
+        }
+        world.run_for(Duration::from_millis(4200 - 200 * index));
+        relays.iter().for_each(|relay| world.relays[*relay].is_silent = true);
+        lapses.push(measure_lapse(&mut world, author, history.topic, 2 * PROMISE));
+        relays.iter().for_each(|relay| world.relays[*relay].is_silent = false);
+        world.run_for(4 * PROMISE);
+    }
+    println!("{lapses:?}");
+    lapses
+}
+
+#[test]
+fn lease_outlasts_a_silent_edge() {
+    assert!(measure_failovers(|[edge, _]| vec![edge]).iter().all(Duration::is_zero));
+}
+
+#[test]
+fn lease_outlasts_a_silent_standby() {
+    assert!(measure_failovers(|[_, standby]| vec![standby]).iter().all(Duration::is_zero));
+}
+
+#[test]
+fn lease_outlasts_a_silent_zone() {
+    let lapses = measure_failovers(|[edge, _]| (edge % 3..12).step_by(3).collect());
+    assert!(lapses.iter().all(Duration::is_zero));
+}
+
+#[test]
+fn key_that_may_lack_the_wrap_satisfies_no_lease() {
+    let (mut world, mut history, [admin, author]) = start_world(6, LinkProfile::REFERENCE);
+    history.rotate_key();
+    let key = &history.events[history.events.len() - 1..];
+    world.get_store(author).unopened_keys.push(key[0].id());
+    world.get_store(admin).queue_uploads(key);
+    world.run_for(PROMISE);
+    assert!(world.devices[author].store.has_events(key));
+    assert_eq!(measure_lapse(&mut world, author, history.topic, PROMISE), PROMISE);
+    world.get_store(author).unopened_keys.clear();
+    world.run_until(PROMISE, |world| can_seal(world, author, history.topic));
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub struct MemoryStore {
     pub partial_topics: BTreeSet<Topic>,
     pub sync_times: BTreeMap<Topic, SyncTime>,
     pub resume_time: SyncTime,
+    pub unopened_keys: Vec<EventId>,
     pub are_relays_unreachable: bool,
     pub groups_to_redial: BTreeSet<Topic>,
     pub redialed_groups: Option<BTreeSet<Topic>>,
@@ -71,6 +72,7 @@ impl MemoryStore {
             partial_topics: BTreeSet::new(),
             sync_times: BTreeMap::new(),
             resume_time: SyncTime::ZERO,
+            unopened_keys: Vec::new(),
             are_relays_unreachable: false,
             groups_to_redial: BTreeSet::new(),
             redialed_groups: None,
@@ -343,8 +345,9 @@ impl SyncStore for MemoryStore {
         Ok(ids)
     }
 
-    fn list_unopened_keys(&mut self, _: Topic) -> Result<Vec<EventId>, Error> {
-        Ok(Vec::new())
+    fn list_unopened_keys(&mut self, topic: Topic) -> Result<Vec<EventId>, Error> {
+        let is_in_topic = |id: &_| self.events.get(id).is_some_and(|it| it.0.topic() == topic);
+        Ok(self.unopened_keys.iter().copied().filter(is_in_topic).collect())
     }
 
     fn list_presences(&mut self, ids: &[EventId]) -> Result<Vec<Presence>, Error> {
