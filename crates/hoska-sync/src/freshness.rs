@@ -97,7 +97,8 @@ impl Freshness {
     }
 
     /// Records a committed round of the control events of a subscribed topic. Without a
-    /// `confirmation_time`, the device dials further relays for `fallback_timeout`.
+    /// `confirmation_time`, the device dials further relays for `fallback_timeout`. That does not start
+    /// while a lease lasts, which lets the device delay the replacement of a relay.
     pub fn record_round(
         &mut self,
         store: &mut impl SyncStore,
@@ -110,7 +111,7 @@ impl Freshness {
         self.is_unanswered = false;
         if let Some(time) = confirmation_time {
             self.record_confirmation(store, topic, time);
-        } else {
+        } else if self.find_remaining_time(store, [&topic]).is_none() {
             self.fallbacks.entry(topic).or_insert(Fallback::new(fallback_timeout, now));
         }
     }
@@ -257,12 +258,12 @@ impl Freshness {
     }
 
     /// Returns for how much longer all `topics` allow sealing, unless one does not.
-    fn find_remaining_time(
+    fn find_remaining_time<'a>(
         &self,
         store: &mut impl SyncStore,
-        topics: &BTreeSet<Topic>,
+        topics: impl IntoIterator<Item = &'a Topic>,
     ) -> Option<Duration> {
-        let oldest_time = *topics.iter().map(|topic| self.sync_times.get(topic)).min()??;
+        let oldest_time = *topics.into_iter().map(|topic| self.sync_times.get(topic)).min()??;
         let remaining_time = (oldest_time + MAX_SYNC_AGE).checked_sub(store.read_clock());
         remaining_time.filter(|time| !time.is_zero() && oldest_time >= store.get_resume_time())
     }

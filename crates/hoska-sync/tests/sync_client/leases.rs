@@ -95,22 +95,13 @@ fn lease_continues_while_any_two_other_replicas_are_silent() {
 
 /// Silences the selected relays at each phase of the renewals, and returns the lapse after each.
 fn measure_failovers(select_relays: fn([usize; 2]) -> Vec<usize>) -> Vec<Duration> {
-    let (mut world, history, [_, author]) = start_world(12, LinkProfile::REFERENCE);
-    let mut lapses = Vec::new();
-    for index in 0..21 {
+    let lapses = Vec::from_iter((0..21).map(|index| {
+        let (mut world, history, [_, author]) = start_world(12, LinkProfile::REFERENCE);
+        world.run_for(Duration::from_millis(400 * index));
         let relays = select_relays(find_connected_relays(&world, author));
-        let get_sync_time = |world: &World| world.devices[author].store.sync_times[&history.topic];
-        // The second of two renewals is that of either connection.
-        for _ in 0..1 + index % 2 {
-            let sync_time = get_sync_time(&world);
-            world.run_until(PROMISE, |world| get_sync_time(world) > sync_time);
-        }
-        world.run_for(Duration::from_millis(4200 - 200 * index));
         relays.iter().for_each(|relay| world.relays[*relay].is_silent = true);
-        lapses.push(measure_lapse(&mut world, author, history.topic, 2 * PROMISE));
-        relays.iter().for_each(|relay| world.relays[*relay].is_silent = false);
-        world.run_for(4 * PROMISE);
-    }
+        measure_lapse(&mut world, author, history.topic, PROMISE + PROMISE / 5)
+    }));
     println!("{lapses:?}");
     lapses
 }
