@@ -56,8 +56,12 @@ impl Links {
         let (edge, standby) = (self.edge(), self.standby());
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_established()) {
             let is_last = standby.or(edge) == Some(*connection);
-            let is_quiet = is_last || self.is_low_power;
-            let idle_interval = if is_quiet { LOW_POWER_INTERVAL } else { IDLE_INTERVAL };
+            let idle_interval = match self.is_low_power {
+                _ if is_last && standby.is_none() => MAX_IDLE_SILENCE,
+                true if is_last => MAX_IDLE_SILENCE,
+                true => LOW_POWER_INTERVAL,
+                false => IDLE_INTERVAL,
+            };
             let interval = if edge == Some(*connection) { ACTIVE_INTERVAL } else { idle_interval };
             if link.intervals != [interval, idle_interval] {
                 link.request_heartbeats([interval, idle_interval], now);
@@ -90,11 +94,17 @@ impl Links {
         pings.chain(self.get_interleaving_ping()).min_by_key(|(_, time)| *time)
     }
 
-    /// Returns the standby or a lone edge, and when to ping it. That needs both directions of the link.
+    /// Returns the connection that has been quiet the longest, and when to ping it, if no frame is
+    /// promised soon enough. The response moves its leases to the middle of the other's interval.
     fn get_interleaving_ping(&self) -> Option<(ConnectionId, Time)> {
-        let connection = self.standby().or(self.edge())?;
-        let link = self.get(connection).filter(|link| !link.is_pinged())?;
-        Some((connection, link.last_progress + MAX_IDLE_SILENCE))
+        let links = || self.iter_subscribed();
+        let unpinged_links = links().filter(|(_, link)| !link.is_pinged());
+        let (connection, _) = unpinged_links.min_by_key(|(_, link)| link.last_progress)?;
+        let last_progress = links().map(|(_, link)| link.last_progress).max()?;
+        let next_time =
+            links().map(|(_, link)| link.get_heartbeat_time() - link.queue_delay).min()?;
+        (next_time > last_progress + MAX_IDLE_SILENCE)
+            .then_some((connection, last_progress + IDLE_INTERVAL / 2))
     }
 }
 

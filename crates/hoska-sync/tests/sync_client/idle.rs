@@ -27,7 +27,7 @@ fn iter_idle_times() -> impl Iterator<Item = Duration> {
 
 #[test]
 fn idle_device_in_fifty_groups_stays_within_its_hourly_traffic() {
-    for (is_low_power, max_length) in [(false, 230_000), (true, 165_000)] {
+    for (is_low_power, max_length) in [(false, 120_000), (true, 105_000)] {
         let mut world = World::new(3);
         let topics = Vec::from_iter((0..50).map(|seed| History::new(seed, 0).topic));
         let device = world.add_device(LinkProfile::SLOW, &topics);
