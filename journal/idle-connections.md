@@ -47,3 +47,36 @@ The longer header of IPv6 would raise the default to about 145 KB, above the tar
 On the virtual clock, a silent edge delays a message by 0.7 to 1.05 s while traffic flows, as before, and by 0.82 s after a pause in both
 modes. Recovery from the loss of both connections takes at most 4.4 s, or 6.7 s over 2G. In two seeds of `silent-relay.toml` at a load
 average of 20 to 45, the maximum latency was 1.43 and 1.35 s before, and 1.58 and 1.35 s after. The p99 of the worst window rose by 50 and 80 ms.
+
+## With leases
+
+The pings that were added later, for the loss of only the device's packets and for low-power mode, had raised the cost to 208 and 164 KB. [Leases](leases.md) need a frame on each connection every 9 s anyway. I built both designs on top of them.
+The figures are from the virtual clock (`idle::` in `sync_client`), with 50 groups and each write counted as one packet. Delays are the worst of nine phases.
+
+| | Pings of the standby every 5 s ("Ping the standby every 5 s beside the leases", removed by the next commit) | **Leases in turn, no pings** |
+|---|---|---|
+| Default mode | 212 KB | 118 KB |
+| Low-power mode | 153 KB | 101 KB |
+| A message after the loss of both connections, reference link and 2G | 5.1 and 7.4 s | 4.5 and 6.3 s |
+| The same in low-power mode | 5.3 and 7.7 s | 4.7 and 6.8 s |
+| A message while the standby is cut and the edge omits it | 5.1 s | 8.5 s |
+
+The last row is the price, and needs two faults. Over 2G it can exceed ten seconds.
+
+If only the device's packets are lost, each connection carries one more frame, so an idle device notices that after up to 13 s again. No message waits that long: it is either that frame, or it is announced by that frame,
+or both connections are stuck and the next lease is missed within 5 s. That is an argument; the simulator stalls both directions after 300 ms, and I ran no packet-level test of it.
+
+Without pings, `earlier_stalls_do_not_hide_a_gap` failed: one late heartbeat took up to 3 s to cause a ping of the other connection, and that another 3 s. Pings now follow the base timeout.
+
+### Low-power mode cannot reach 40 KB
+
+A NAT can drop both connections silently, and the next message must still arrive within ten seconds. So some frame must be missed in time to reconnect. The shortest frame and its acknowledgment cost 130 bytes.
+
+| Longest silence | Bytes per hour | |
+|---|---|---|
+| 11.7 s | 40 KB | The target. It breaks the promise on any link. |
+| 9.2 s | 51 KB | Leaves the 0.8 s that a reconnection takes on the reference link |
+| 7.2 s | 65 KB | Leaves the 2.8 s of 2G, and nothing for a second fault |
+| 5 s, and the edge every 60 s | 101 KB | Today. It also keeps the 6 s after which an outage is a gap. |
+
+Only a push service of the operating system, which shares one connection among all applications, could do better.

@@ -63,3 +63,32 @@ Watermarks leave at multiples of 0.4 s on their *receiver's* clock. With random 
 
 A draft without a lease still starts rounds: in the second after a gap, in low-power mode, while its fingerprints differ, and without a quorum, where the fallback needs them anyway. I planned to ask for a lease on demand instead. But after a gap
 the edge would have to ask all its peers for newer watermarks, which is 119 frames at 120 relays against a round's 20. The renewal of rounds for busy senders is deleted.
+
+## Results
+
+On the virtual clock, with the reference link, 12 relays in three zones and a device in 120 groups (`leases::` in `sync_client`):
+
+| An idle device's draft | Before | With leases |
+|---|---|---|
+| Healthy network, reference link and 2G | Waits 40 and 320 ms | Can be sealed at every instant, with 1 to 12 relays |
+| Its edge, its standby or its edge's zone falls silent, at 21 phases each | Up to 1.4 s in benchmarks | At every instant. That needs the relays' suspicions, and the device's prompt replacement of the connection. |
+| Both its relays fall silent | | The lease ends before the device notices, and it can seal again 2.5 to 3.7 s after the failure |
+
+Of the drafts of connected devices in the simulator's seeds 120,000,000 to 120,000,099, 426 were queued before and 297 after, and 20 and 6 for over 3 s. Other changes of the same day are included.
+Of 3,000 further seeds, none leaked and five failed. Three of those fail at 8ec59394 too. Seeds 1120000196 and 3120000113 are 0.15 and 1.5 s late with a device on a 30 kbit/s link; the first has no quorum, and I did not trace the second.
+
+I have no timing of real processes with leases alone. My one run was on a saturated machine (p50 631 ms, 0% idle), and showed only a clean check and no seal without evidence.
+
+## What went wrong
+
+| Wrong guess | Evidence | Correction |
+|---|---|---|
+| A lease can stand in for any heartbeat. | The leases of new subscriptions postponed the 0.8 s heartbeats, and a catch-up that waits for those took 11.0 s instead of 8.7. | Only where renewals keep the interval by themselves |
+| A lease is unaffected by rounds. | The rounds after a failover found one connection and started the fallback. The replacement then revoked the lease for 90 ms, as if a timeout had made it. | No fallback starts while a lease lasts. |
+| The random test of relays would catch a defect. | Five mutations at once, such as dating by arrival and one vote fewer, failed six directed tests and not that one. | None. It checks recovery, and does not replace them. |
+
+## What stands in the way
+
+- A topic whose control events change faster than they are delivered never has equal fingerprints. Its drafts then cost one round every 9 s.
+- After a suspension the first draft costs a round, and phones are suspended often.
+- Every connected device in the default mode now wakes every 300 ms to notice suspensions.
