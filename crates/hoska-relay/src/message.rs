@@ -172,6 +172,8 @@ pub(crate) enum ShardInput {
     Deliver {
         envelope: Arc<Envelope>,
         arrived_at: Time,
+        /// A hint that the event is an old draft, which new messages may overtake.
+        is_backlog: bool,
     },
     Broadcast {
         topic: Topic,
