@@ -8,9 +8,17 @@ const MAX_UTILIZATION: f64 = 0.97;
 const TIMEOUT_ALLOWANCE: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT_ALLOWANCE: Duration = Duration::from_secs(2);
 
-/// Grows without a threshold from 0 on an idle relay, through 1 at half utilization.
+/// A lost packet is repeated after about three round trips through the queue.
+const SILENCE_QUEUE_COUNT: u32 = 4;
+/// Well below the timeout of a link.
+const MAX_SILENCE_ALLOWANCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Pressure(f64);
+pub(crate) struct Pressure {
+    /// Grows without a threshold from 0 on an idle relay, through 1 at half utilization.
+    factor: f64,
+    queue_delay: Duration,
+}
 
 impl Pressure {
     /// `utilization` is that of the scarcest resource, from 0 to 1.
@@ -19,12 +27,23 @@ impl Pressure {
     /// intervals negligible while most of the resource is unused.
     pub fn from_utilization(utilization: f64) -> Self {
         let utilization = utilization.clamp(0.0, MAX_UTILIZATION);
-        Self((utilization / (1.0 - utilization)).powi(2))
+        Self { factor: (utilization / (1.0 - utilization)).powi(2), ..Self::default() }
+    }
+
+    /// Adds the queue that most links to other relays have.
+    pub fn with_queue_delay(self, queue_delay: Duration) -> Self {
+        Self { queue_delay, ..self }
+    }
+
+    /// Returns how much longer a live relay can be silent. Each false suspicion makes devices probe
+    /// and change their edges, which adds packets to the queue that has caused it.
+    pub fn get_silence_allowance(self) -> Duration {
+        (self.queue_delay * SILENCE_QUEUE_COUNT).min(MAX_SILENCE_ALLOWANCE)
     }
 
     /// Returns the current length of an interval that has `length` at half utilization.
     pub fn scale_interval(self, length: Duration) -> Duration {
-        length.mul_f64(self.0)
+        length.mul_f64(self.factor)
     }
 
     /// Returns how much longer to wait for another relay. This one's own queues delay the response,

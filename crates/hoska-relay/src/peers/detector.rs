@@ -231,9 +231,10 @@ impl Peers {
             return !self.is_starting;
         };
         let (probes, last_stall) = (&mut link.probes, self.detector.last_stall);
+        let allowance = self.pressure.get_silence_allowance();
         let (silence_start, timeout) =
-            (link.last_received.max(last_stall), probes.get_timeout(now));
-        if now > silence_start + SILENCE_TIMEOUT {
+            (link.last_received.max(last_stall), probes.get_timeout(now) + allowance);
+        if now > silence_start + SILENCE_TIMEOUT + allowance {
             return true;
         }
         if let Some(alarm_time) = probes.alarm_time {

@@ -355,7 +355,8 @@ impl Peers {
     }
 
     pub fn is_silent(&self, peer: Peer, now: Time) -> bool {
-        let is_silent = |link: &Link| now > link.last_received + SILENCE_TIMEOUT;
+        let timeout = SILENCE_TIMEOUT + self.pressure.get_silence_allowance();
+        let is_silent = |link: &Link| now > link.last_received + timeout;
         peer.link.is_some_and(|connection| self.links.get(connection).is_none_or(is_silent))
     }
 
@@ -455,7 +456,8 @@ impl Peers {
             connected.push(link.id);
             let peer = Peer { id: link.id, link: Some(connection) };
             expired.extend(link.output.advance_time(now).into_iter().map(|id| (peer, id)));
-            let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT;
+            let is_responsive = now
+                <= link.last_received + RESPONSE_TIMEOUT + self.pressure.get_silence_allowance();
             if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
                 tracing::debug!(relay = %link.id, is_responsive, "link changed state");
                 self.has_changed = true;

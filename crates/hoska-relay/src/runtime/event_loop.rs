@@ -148,7 +148,8 @@ impl<E: Endpoint> EventLoop<E> {
                 }
                 let congestion = uplink.get_congestion();
                 self.write_spacing = congestion.write_spacing;
-                self.endpoint.set_pressure(load_meter.finish_period(congestion.utilization, end));
+                let pressure = load_meter.finish_period(congestion.utilization, end);
+                self.endpoint.set_pressure(pressure.with_queue_delay(congestion.queue_delay));
             }
         }
     }

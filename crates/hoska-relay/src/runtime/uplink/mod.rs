@@ -26,10 +26,11 @@ const HALF_UTILIZATION_DELAY: Duration = Duration::from_millis(15);
 /// The queue that the live window aims for.
 const MAX_WRITE_SPACING: Duration = Duration::from_millis(100);
 
-/// How scarce the uplink is. Both fields are zero while it delays no packet.
+/// How scarce the uplink is. All fields are zero while it delays no packet.
 pub(super) struct Congestion {
     /// From 0 to 1.
     pub utilization: f64,
+    pub queue_delay: Duration,
     /// The least time between unpaced writes of one socket, which would otherwise take a packet for
     /// each frame and displace what waits for a window. It is at most the queue that packets meet.
     pub write_spacing: Duration,
@@ -59,7 +60,7 @@ impl Uplink {
             true => 1.0,
             false => delay.div_duration_f64(delay + HALF_UTILIZATION_DELAY),
         };
-        Congestion { utilization, write_spacing: delay.min(MAX_WRITE_SPACING) }
+        Congestion { utilization, queue_delay: delay, write_spacing: delay.min(MAX_WRITE_SPACING) }
     }
 
     /// Gives backlog its share for `live_length` bytes that have waited for `wait`.
