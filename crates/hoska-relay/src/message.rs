@@ -172,8 +172,6 @@ pub(crate) enum ShardInput {
     Deliver {
         envelope: Arc<Envelope>,
         arrived_at: Time,
-        /// A hint that the event is an old draft, which new messages may overtake.
-        is_backlog: bool,
     },
     Broadcast {
         topic: Topic,

@@ -13,7 +13,7 @@ use hoska_wire::frame::{
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, Envelope, Fingerprint, ShortId, Topic, WrapHint};
 
-use super::outbox::{FrameOrder, Generation, SharedFrame};
+use super::outbox::{Generation, SharedFrame};
 use super::requests::to_limit_error;
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{ConnectionKey, Time};
@@ -265,13 +265,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn deliver_event(
-        &mut self,
-        envelope: &Envelope,
-        arrived_at: Time,
-        is_backlog: bool,
-        now: Time,
-    ) {
+    pub(super) fn deliver_event(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
         let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
         if !state.auditors.is_empty() {
             if state.unannounced_ids.is_empty() {
@@ -279,13 +273,8 @@ impl Shard {
             }
             state.unannounced_ids.push(envelope.id().to_short());
         }
-        let has_wraps = envelope.key_seal().is_some();
-        let order = match envelope.header().class {
-            Class::Urgent => FrameOrder::Urgent,
-            Class::Message if is_backlog => FrameOrder::Backlog,
-            Class::Message => FrameOrder::NewMessage,
-            Class::Control | Class::Bulk => FrameOrder::Sequential,
-        };
+        let (has_wraps, is_urgent) =
+            (envelope.key_seal().is_some(), envelope.header().class == Class::Urgent);
         let is_long = envelope.core_bytes().len() > MAX_INLINE_LENGTH;
         // Indexed by whether the recipient has the previous envelope.
         let mut frames: [Option<SharedFrame>; 2] = [None, None];
@@ -301,7 +290,7 @@ impl Shard {
                 continue;
             }
             let generation = session.outbox.generation();
-            let is_overtaking = session.outbox.is_overtaking(order);
+            let is_overtaking = is_urgent && session.outbox.is_behind();
             subscriber.generation.take_if(|_| is_overtaking);
             let has_previous = !is_long
                 && !is_overtaking
@@ -320,8 +309,8 @@ impl Shard {
                 let previous = if has_previous { &state.previous[..] } else { &[] };
                 SharedFrame::encode_delivery(previous, &envelope.trim_wraps(subscriber.wrap_hint))
             });
-            session.outbox.push_frame(subscriber.handle, frame, order, now);
-            if order == FrameOrder::Urgent || session.outbox.live_length() >= COALESCING_LENGTH {
+            session.outbox.push_frame(subscriber.handle, frame, is_overtaking, now);
+            if is_urgent || session.outbox.live_length() >= COALESCING_LENGTH {
                 self.scheduler.write_now(subscriber.connection, &mut session.schedule, now);
             } else {
                 self.scheduler.write_soon(subscriber.connection, &mut session.schedule, arrived_at);

@@ -158,8 +158,8 @@ impl Endpoint for Shard {
 
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
-            ShardInput::Deliver { envelope, arrived_at, is_backlog } => {
-                self.deliver_event(&envelope, arrived_at, is_backlog, now);
+            ShardInput::Deliver { envelope, arrived_at } => {
+                self.deliver_event(&envelope, arrived_at, now);
                 self.takeovers.cache_event(envelope, now);
             }
             ShardInput::Broadcast { topic, payload } => {

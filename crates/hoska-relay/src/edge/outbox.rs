@@ -1,4 +1,4 @@
-//! The output of one device connection: responses, overtaking messages, live frames, short answers, and then backlog.
+//! The output of one device connection: responses, urgent messages, live frames, short answers, and then backlog.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,8 +18,8 @@ const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_LIVE_LENGTH: usize = 8 << 20;
 /// The clock follows this many bytes of live frames, so that the device can measure their queue.
 const CLOCK_INTERVAL_LENGTH: u32 = 4 << 10;
-/// Messages overtake the live frames only if those exceed this length, because it ends front coding.
-const MIN_OVERTAKEN_LENGTH: usize = 4 << 10;
+/// An urgent message overtakes the live frames if they exceed this length.
+const MAX_URGENT_WAIT_LENGTH: usize = 4 << 10;
 /// The capacity that an empty live queue keeps.
 const RETAINED_CAPACITY: usize = 64;
 
@@ -100,18 +100,6 @@ impl SharedFrame {
     }
 }
 
-/// Which queued frames a live frame may overtake.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FrameOrder {
-    /// All but urgent messages.
-    Urgent,
-    /// The live frames, while those include backlog.
-    NewMessage,
-    Sequential,
-    /// None, and it lets new messages overtake.
-    Backlog,
-}
-
 /// Changes whenever a device may have missed the predecessor of a front-coded envelope.
 pub(super) type Generation = u32;
 
@@ -119,14 +107,10 @@ pub(super) type Generation = u32;
 pub(super) struct Outbox {
     live: VecDeque<(Handle, SharedFrame)>,
     /// Deliveries without front coding, which precede `live`.
-    overtaking: VecDeque<(Handle, SharedFrame)>,
-    /// The first entries of `overtaking`.
-    urgent_count: usize,
-    /// Whether `live` has had a frame of [`FrameOrder::Backlog`] since it was last empty.
-    has_live_backlog: bool,
+    urgent: VecDeque<(Handle, SharedFrame)>,
     /// The subscriptions whose next delivery in `live` is not coded against the last written one.
     overtaken_handles: BTreeSet<Handle>,
-    /// That of `live` and `overtaking`.
+    /// That of `live` and `urgent`.
     live_length: usize,
     live_since: Time,
     /// The bytes of live frames that have been written since their last clock.
@@ -236,29 +220,28 @@ impl Outbox {
         if self.live_length > SLOW_READER_LENGTH
             && (self.live_length > MAX_LIVE_LENGTH || now > self.live_since + SLOW_READER_TIMEOUT)
         {
-            for queue in [&mut self.live, &mut self.overtaking] {
+            for queue in [&mut self.live, &mut self.urgent] {
                 self.skipped_handles.extend(std::mem::take(queue).iter().map(|entry| entry.0));
             }
-            (self.live_length, self.urgent_count) = (0, 0);
+            self.live_length = 0;
         }
     }
 
     pub fn push_live(&mut self, handle: Handle, frame: &SharedFrame, now: Time) {
-        self.push_frame(handle, frame, FrameOrder::Sequential, now);
+        self.push_frame(handle, frame, false, now);
     }
 
-    /// If this is true, neither the frame nor the next delivery of its handle may be front-coded.
-    pub fn is_overtaking(&self, order: FrameOrder) -> bool {
-        self.live_length > MIN_OVERTAKEN_LENGTH
-            && (order == FrameOrder::Urgent
-                || (order == FrameOrder::NewMessage && self.has_live_backlog))
+    /// Returns true if an urgent message should overtake the queued frames.
+    pub fn is_behind(&self) -> bool {
+        self.live_length > MAX_URGENT_WAIT_LENGTH
     }
 
+    /// With `is_overtaking`, neither `frame` nor the next delivery of `handle` may be front-coded.
     pub fn push_frame(
         &mut self,
         handle: Handle,
         frame: &SharedFrame,
-        order: FrameOrder,
+        is_overtaking: bool,
         now: Time,
     ) {
         self.discard_stale_live(now);
@@ -266,18 +249,9 @@ impl Outbox {
             self.live_since = now;
         }
         if self.skipped_handles.is_empty() {
-            let entry = (handle, frame.clone());
-            if !self.is_overtaking(order) {
-                self.has_live_backlog &= !self.live.is_empty();
-                self.has_live_backlog |= order == FrameOrder::Backlog;
-                self.live.push_back(entry);
-            } else if order == FrameOrder::Urgent {
-                self.overtaking.insert(self.urgent_count, entry);
-                self.urgent_count += 1;
-            } else {
-                self.overtaking.push_back(entry);
-            }
             self.live_length += frame.get_length();
+            let queue = if is_overtaking { &mut self.urgent } else { &mut self.live };
+            queue.push_back((handle, frame.clone()));
         } else {
             self.skipped_handles.insert(handle);
         }
@@ -286,10 +260,8 @@ impl Outbox {
     /// Drops the live frames of `handles`.
     pub fn discard_live(&mut self, handles: &BTreeSet<Handle>) {
         self.live.retain(|(handle, _)| !handles.contains(handle));
-        let urgent = self.overtaking.range(..self.urgent_count);
-        self.urgent_count = urgent.filter(|(handle, _)| !handles.contains(handle)).count();
-        self.overtaking.retain(|(handle, _)| !handles.contains(handle));
-        let frames = self.live.iter().chain(&self.overtaking);
+        self.urgent.retain(|(handle, _)| !handles.contains(handle));
+        let frames = self.live.iter().chain(&self.urgent);
         self.live_length = frames.map(|(_, frame)| frame.get_length()).sum();
     }
 
@@ -331,7 +303,7 @@ impl Outbox {
         }
         if self.live_length == 0 {
             self.live.shrink_to(RETAINED_CAPACITY);
-            self.overtaking.shrink_to_fit();
+            self.urgent.shrink_to_fit();
             self.overtaken_handles.clear();
         }
         self.answers_length -= self.short_answers.len();
@@ -339,11 +311,10 @@ impl Outbox {
     }
 
     fn pop_live(&mut self) -> Option<(Handle, SharedFrame)> {
-        let is_overtaking = !self.overtaking.is_empty();
-        let (handle, frame) = self.overtaking.pop_front().or_else(|| self.live.pop_front())?;
+        let is_overtaking = !self.urgent.is_empty();
+        let (handle, frame) = self.urgent.pop_front().or_else(|| self.live.pop_front())?;
         self.live_length -= frame.get_length();
         if is_overtaking {
-            self.urgent_count = self.urgent_count.saturating_sub(1);
             self.overtaken_handles.insert(handle);
         } else if self.overtaken_handles.contains(&handle)
             && let Some(expanded) = frame.expand_delivery()

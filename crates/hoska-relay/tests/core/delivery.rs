@@ -59,24 +59,6 @@ fn urgent_messages_overtake_the_queue_of_a_slow_reader() {
 }
 
 #[test]
-fn new_messages_overtake_the_drafts_of_a_slow_reader_and_urgent_ones_overtake_both() {
-    let mut cluster = Cluster::start(3);
-    let mut group = cluster.create_group(1);
-    let reader = cluster.connect_subscriber(0, group.topic);
-    let (drafts, messages) = (group.create_messages(40), group.create_messages(3));
-    let (urgent, key) = ([group.create_event(Class::Urgent, 9)], [group.rotate_key()]);
-    cluster.devices[reader].is_reading_paused = true;
-    for events in [&drafts[..30], &messages[..1], &drafts[30..], &key, &messages[1..2], &urgent] {
-        cluster.save_events(0, events);
-    }
-    cluster.devices[reader].is_reading_paused = false;
-    cluster.run_seconds(1);
-    cluster.save_events(0, &messages[2..]);
-    let expected = [&urgent, &messages[..2], &drafts, &key, &messages[2..]].concat();
-    assert_eq!(cluster.devices[reader].get_delivered_ids(), list_ids(&expected));
-}
-
-#[test]
 fn auditor_receives_ids_and_an_unsubscribed_device_nothing() {
     let mut cluster = Cluster::start(3);
     let group = cluster.create_group(1);

@@ -22,9 +22,6 @@ use crate::workers::Io;
 const EVENT_TTL: Duration = Duration::from_secs(12);
 /// Equal broadcasts within this time are sent once.
 const BROADCAST_TTL: Duration = Duration::from_millis(500);
-/// Drafts are published in batches, and a person's messages one by one. So this many events of one
-/// topic in one commit count as backlog. A wrong guess changes only the order on a slow link.
-const MIN_BACKLOG_EVENT_COUNT: usize = 3;
 const TOPIC_BROADCASTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(50).unwrap();
 
 #[derive(Debug, Default)]
@@ -95,7 +92,6 @@ impl Coordinator {
         events: Vec<(EventId, Bytes)>,
         now: Time,
     ) {
-        let is_backlog = events.len() >= MIN_BACKLOG_EVENT_COUNT;
         for (id, bytes) in events {
             let is_duplicate = self.deliveries.is_recent(&id);
             let new_event =
@@ -103,7 +99,7 @@ impl Coordinator {
             self.trackers
                 .edit(topic, |tracker| tracker.record_push(peer, id, new_event.is_some(), now));
             if let Some(envelope) = new_event {
-                self.deliver_event(io, &envelope, is_backlog, now);
+                self.deliver_event(io, &envelope, now);
             }
         }
     }
@@ -121,7 +117,7 @@ impl Coordinator {
             && let Some(envelope) = self.verify_push(peer, topic, id, bytes)
         {
             self.trackers.edit(topic, |tracker| tracker.record_delivery(id, None, now));
-            self.deliver_event(io, &envelope, false, now);
+            self.deliver_event(io, &envelope, now);
         }
     }
 
@@ -143,18 +139,11 @@ impl Coordinator {
         (!self.context.is_omitted(&envelope)).then(|| Arc::new(envelope))
     }
 
-    fn deliver_event(
-        &mut self,
-        io: &mut Io,
-        envelope: &Arc<Envelope>,
-        is_backlog: bool,
-        now: Time,
-    ) {
+    fn deliver_event(&mut self, io: &mut Io, envelope: &Arc<Envelope>, now: Time) {
         self.deliveries.recent_events.insert(envelope.id(), ());
         self.missing_messages.remove_message(envelope.id());
         for shard in self.deliveries.iter_shards(envelope.topic()) {
-            let input =
-                ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now, is_backlog };
+            let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
             io.workers.send_unless_stalled(shard, input);
         }
     }
