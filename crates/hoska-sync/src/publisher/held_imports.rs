@@ -171,6 +171,11 @@ impl HeldImports {
         self.resume_time.into_iter().chain(probe_time).min()
     }
 
+    /// Returns whether [`Self::take_ids`] has nothing for any priority.
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty() && self.due_probes.is_empty()
+    }
+
     /// Removes a due probe, or else the next IDs of the next bucket of `priority` that has credit.
     pub fn take_ids(
         &mut self,

@@ -191,8 +191,11 @@ impl Publisher {
         self.held_imports.advance(self.get_uplink_rate(), now);
         let result = self.use_store(now, |publisher| {
             publisher.expire_batches(links, now);
-            let paths = publisher.list_paths(routes);
             publisher.send_probes(links, now);
+            if publisher.is_idle() {
+                return Ok(());
+            }
+            let paths = publisher.list_paths(routes);
             publisher.send_hedge(links, &paths, now);
             while publisher.may_load_keys()
                 && let Some((key, ids)) = publisher.missing_dependencies.pop()
@@ -230,6 +233,15 @@ impl Publisher {
             Ok(())
         })?;
         Ok(self.reports.is_empty())
+    }
+
+    /// Returns whether there is no batch, and no input from which to load one.
+    fn is_idle(&self) -> bool {
+        self.table.is_empty()
+            && !self.cursors.iter().any(|cursor| cursor.has_more)
+            && !self.is_repairing()
+            && self.held_imports.is_empty()
+            && self.missing_dependencies.is_empty()
     }
 
     /// Runs `operation` unless the store has failed recently.

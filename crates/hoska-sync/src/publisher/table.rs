@@ -154,6 +154,10 @@ impl BatchTable {
         self.uploading.iter().copied().filter(move |key| key.priority == priority)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub fn has_upload(&self) -> bool {
         !self.uploading.is_empty()
     }
