@@ -25,6 +25,7 @@ mod links;
 mod lookups;
 mod path;
 mod publisher;
+mod ranked_directory;
 mod rate;
 mod reconciler;
 mod session;

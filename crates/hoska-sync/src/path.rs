@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_wire::placement::{
-    PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition, rank_relays,
-};
+use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{Directory, RelayId, Topic};
 
+use crate::ranked_directory::RankedDirectory;
 use crate::{ConnectionId, Time};
 
 /// A connection and the replica that its relay asks.
@@ -83,10 +82,10 @@ pub(super) enum ReplicaRole {
 pub(super) type TopicPaths = Arc<[(Path, ReplicaRole)]>;
 
 pub(super) struct Topology {
-    directory: Directory,
+    directory: RankedDirectory,
     /// The edge is first.
     routes: Vec<Route>,
-    /// Ranking hashes every relay of the directory.
+    /// Valid until the directory or the reach of a route changes.
     cache: BTreeMap<Partition, TopicPaths>,
     /// Spreads the devices over the primary replicas.
     salt: u8,
@@ -94,10 +93,11 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn new(directory: Directory, salt: u8) -> Self {
+        let directory = RankedDirectory::new(directory);
         Self { directory, routes: Vec::new(), cache: BTreeMap::new(), salt }
     }
 
-    pub fn directory(&self) -> &Directory {
+    pub fn directory(&self) -> &RankedDirectory {
         &self.directory
     }
 
@@ -110,7 +110,7 @@ impl Topology {
     }
 
     pub fn set_directory(&mut self, directory: Directory) {
-        self.directory = directory;
+        self.directory = RankedDirectory::new(directory);
         self.cache.clear();
     }
 
@@ -136,9 +136,8 @@ impl Topology {
     pub fn list_paths(&mut self, topic: Topic) -> TopicPaths {
         let partition = get_partition(&topic);
         let build_paths = || {
-            let replicas = rank_relays(&self.directory, partition);
-            let (primaries, fallback_replicas) =
-                replicas.split_at(PRIMARY_COUNT.min(replicas.len()));
+            let placement = self.directory.get_placement(partition);
+            let (primaries, fallback_replicas) = (placement.primaries(), placement.fallbacks());
             let mut paths = Vec::new();
             for (route_index, route) in self.routes.iter().enumerate() {
                 let primaries = primaries.iter().filter_map(|primary| route.find_path(*primary));

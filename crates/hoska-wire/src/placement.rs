@@ -66,6 +66,11 @@ impl Placement {
         Self { ranking: rank_relays(directory, partition) }
     }
 
+    /// `ranking` must be a result of [`rank_relays`].
+    pub fn from_ranking(ranking: Vec<RelayId>) -> Self {
+        Self { ranking }
+    }
+
     /// Returns every relay that is not draining, by rank.
     pub fn ranking(&self) -> &[RelayId] {
         &self.ranking

@@ -24,6 +24,7 @@ use self::unreachable::UnreachableRelays;
 use crate::backoff::RecentCount;
 use crate::dialer::{ABANDON_TIMEOUT, Dialer};
 use crate::link::{FAULT_MEMORY, Link, Phase, Purpose};
+use crate::ranked_directory::RankedDirectory;
 use crate::{ConnectionId, Time, Transport};
 
 /// The edge and the standby.
@@ -49,7 +50,7 @@ pub(super) struct Links {
     queue_meter: QueueMeter,
     demand: Demand,
     unreachable: UnreachableRelays,
-    directory: Directory,
+    directory: RankedDirectory,
     dialer: Dialer,
     /// The first relays that were dialed since [`Self::expedite_attempts`].
     awaited_relays: Option<Vec<RelayId>>,
@@ -80,7 +81,7 @@ impl Links {
             queue_meter: QueueMeter::default(),
             demand: Demand::new(),
             unreachable: UnreachableRelays::default(),
-            directory: Directory::default(),
+            directory: RankedDirectory::default(),
             dialer: Dialer::new(inbox, rng),
             awaited_relays: None,
             refusing_relays: BTreeMap::new(),
@@ -122,7 +123,7 @@ impl Links {
         match network.verify_directory() {
             Ok(directory) => {
                 self.dialer.adopt_directory(directory);
-                self.directory = directory.clone();
+                self.directory = RankedDirectory::new(directory.clone());
                 for link in self.links.values_mut() {
                     link.is_serving =
                         directory.find_relay(&link.relay).is_some_and(|entry| !entry.is_draining);

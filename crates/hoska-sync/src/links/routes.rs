@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, Replica, RequestId};
-use hoska_wire::placement::{PRIMARY_COUNT, Placement, get_partition, rank_relays};
+use hoska_wire::placement::get_partition;
 use hoska_wire::query::Query;
 use hoska_wire::{RelayId, Topic, WrapHint};
 
@@ -80,11 +80,11 @@ impl Links {
 
     /// Returns the primary replicas of `topic`, then its fallback replicas.
     pub fn rank_replicas(&self, topic: Topic) -> Vec<RelayId> {
-        rank_relays(&self.directory, get_partition(&topic))
+        self.directory.get_placement(get_partition(&topic)).ranking().to_vec()
     }
 
     pub fn list_primaries(&self, topic: Topic) -> Vec<RelayId> {
-        self.rank_replicas(topic).iter().take(PRIMARY_COUNT).copied().collect()
+        self.directory.get_placement(get_partition(&topic)).primaries().to_vec()
     }
 
     /// Lists the primary replicas that the relay of `connection` has not reported as unreachable.
@@ -98,7 +98,7 @@ impl Links {
 
     /// Returns whether the relays that `is_reached` selects include a read quorum of `topic`.
     pub fn reaches_quorum(&self, topic: Topic, is_reached: impl Fn(&RelayId) -> bool) -> bool {
-        let placement = Placement::new(&self.directory, get_partition(&topic));
+        let placement = self.directory.get_placement(get_partition(&topic));
         placement.replicas().iter().filter(|id| is_reached(id)).count() >= placement.quorums().read
     }
 

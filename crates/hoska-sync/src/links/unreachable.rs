@@ -7,9 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_wire::placement::{
-    FALLBACK_COUNT, Placement, REPLICA_COUNT, SAVED_RECEIPT_COUNT, get_partition,
-};
+use hoska_wire::placement::{FALLBACK_COUNT, REPLICA_COUNT, SAVED_RECEIPT_COUNT, get_partition};
 use hoska_wire::{RelayEntry, RelayId, Topic};
 
 use super::{Links, MAIN_CONNECTION_COUNT};
@@ -84,7 +82,7 @@ impl Links {
         let (mut split_relays, mut cut_primaries) = (BTreeSet::new(), BTreeSet::new());
         let mut lacks_quorum = false;
         for partition in BTreeSet::from_iter(topics.map(|topic| get_partition(&topic))) {
-            let placement = Placement::new(&self.directory, partition);
+            let placement = self.directory.get_placement(partition);
             for report in &reports {
                 let storing_relays =
                     placement.ranking().iter().take(REPLICA_COUNT + FALLBACK_COUNT);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
+use hoska_wire::placement::get_partition;
 use hoska_wire::{Class, Envelope, EventId, ShortId, Topic, WrapHint};
 
 use super::Reconciler;
@@ -60,8 +60,8 @@ impl Reconciler {
         attempt: u32,
     ) {
         let extra_replica = attempt.checked_sub(1).and_then(|index| {
-            let relays = rank_relays(self.topology.directory(), get_partition(&topic));
-            let others = relays.get(PRIMARY_COUNT..)?;
+            let placement = self.topology.directory().get_placement(get_partition(&topic));
+            let others = placement.fallbacks();
             others.get(index as usize % others.len().max(1)).copied()
         });
         let fetch = Fetch {
