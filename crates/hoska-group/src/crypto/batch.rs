@@ -2,7 +2,7 @@
 //! verdict of a batch agree with those of its single signatures.
 
 use ed25519_zebra::batch::{Item, Verifier};
-use hoska_wire::signature::{PublicKey, Signature};
+use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -36,6 +36,21 @@ impl SignatureBatch {
         }
         let is_invalid = |index: &usize| self.items[*index].clone().verify_single().is_err();
         (0..self.items.len()).filter(is_invalid).collect()
+    }
+
+    /// Returns the number of signatures.
+    pub(crate) fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Fails if any signature is invalid, without the cost of finding which.
+    pub(crate) fn verify_all(self) -> Result<(), InvalidSignature> {
+        let is_valid = if self.items.len() > 1 {
+            self.are_all_valid()
+        } else {
+            self.find_invalid().is_empty()
+        };
+        is_valid.then_some(()).ok_or(InvalidSignature)
     }
 
     fn are_all_valid(&self) -> bool {

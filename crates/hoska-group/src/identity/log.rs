@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use hoska_wire::signature::{InvalidSignature, PublicKey};
+use hoska_wire::signature::{InvalidSignature, PublicKey, hash_for_signing};
 use hoska_wire::{EventId, Topic, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -19,6 +19,7 @@ use super::{
     UserId,
 };
 use crate::amendment::ExclusionId;
+use crate::crypto::batch::SignatureBatch;
 
 /// The most links and revocations in one serialized log.
 pub const MAX_LOG_ENTRIES: usize = 256;
@@ -28,6 +29,8 @@ pub const MAX_LOG_SIZE: usize = 512 << 10;
 pub const MAX_LIVE_DEVICES: usize = 24;
 
 const ENTRY_CONTEXT: &str = "hoska v1 log entry signature";
+/// A longer batch needs more memory, and costs little less per signature.
+const SIGNATURE_BATCH_LENGTH: usize = 256;
 
 /// The links and revocations of one user's devices. Clones share their entries.
 ///
@@ -279,10 +282,29 @@ impl UserLog {
 
     /// Checks the signature of every entry, and that only its owner can sign with each key.
     pub fn verify(&self) -> Result<(), InvalidSignature> {
+        Self::verify_all([self])
+    }
+
+    /// Like [`Self::verify`] for each of `logs`, with batch verification across them.
+    pub(crate) fn verify_all<'a>(
+        logs: impl IntoIterator<Item = &'a Self>,
+    ) -> Result<(), InvalidSignature> {
+        let mut batch = SignatureBatch::default();
+        for log in logs {
+            log.queue_signatures(&mut batch)?;
+            if batch.len() >= SIGNATURE_BATCH_LENGTH {
+                std::mem::take(&mut batch).verify_all()?;
+            }
+        }
+        batch.verify_all()
+    }
+
+    /// Adds the signature of every entry to `batch`, and fails for an unknown signer or a weak key.
+    fn queue_signatures(&self, batch: &mut SignatureBatch) -> Result<(), InvalidSignature> {
         let mut signing_keys = BTreeMap::from([(None, self.0.recovery_key)]);
         for (id, Entry { statement, signature }) in &self.0.entries {
             let signing_key = signing_keys.get(&statement.signer).ok_or(InvalidSignature)?;
-            signing_key.verify(ENTRY_CONTEXT, &[&id.0], signature)?;
+            batch.push(*signing_key, &hash_for_signing(ENTRY_CONTEXT, &[&id.0]), signature);
             for keys in statement.action.list_linked_keys() {
                 signing_keys.insert(Some(keys.derive_id()), keys.signing_key);
             }

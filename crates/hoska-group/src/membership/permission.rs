@@ -35,7 +35,7 @@ impl<'a> Evaluation<'a> {
                 for user in logs.iter().map(UserLog::user_id) {
                     self.iter_grants(user).next().ok_or(Rejection::NotMember(user))?;
                 }
-                Ok(logs.iter().chain(former_logs).try_for_each(UserLog::verify)?)
+                Ok(UserLog::verify_all(logs.iter().chain(former_logs))?)
             }
             Operation::Grant { authority, grants } => {
                 self.find_admin_rank(author.user, *authority)?;
@@ -239,13 +239,11 @@ fn check_creation(info: &GroupInfo, contacts: &[Contact]) -> Result<(), Rejectio
 }
 
 fn check_contacts<'a>(
-    mut contacts: impl ExactSizeIterator<Item = &'a Contact> + Clone,
+    contacts: impl ExactSizeIterator<Item = &'a Contact> + Clone,
 ) -> Result<(), Rejection> {
     check_users(contacts.clone().map(|contact| contact.log.user_id()))?;
-    contacts.try_for_each(|contact| {
-        check_name(&contact.name)?;
-        Ok(contact.log.verify()?)
-    })
+    contacts.clone().try_for_each(|contact| check_name(&contact.name))?;
+    Ok(UserLog::verify_all(contacts.map(|contact| &contact.log))?)
 }
 
 fn check_users(mut users: impl ExactSizeIterator<Item = UserId>) -> Result<(), Rejection> {

@@ -223,3 +223,20 @@ fn highest_reset_wins_and_equal_ones_intersect_in_any_order() {
         assert!(expected.iter().all(|device| union.is_live(device.secrets.id())));
     }
 }
+
+#[test]
+fn forged_entry_fails_the_verification_of_many_logs_at_any_index() {
+    let log = Device::new("alice").link_sibling().log;
+    let mut bytes = codec::encode(&log);
+    // The lowest byte of the scalar s, so that the signature remains well-formed.
+    *bytes.iter_mut().nth_back(31).unwrap() ^= 1;
+    let forged_log: UserLog = codec::decode(&bytes).unwrap();
+    // With two entries per log, these fill two batches and start a third.
+    let valid_logs = vec![log; 260];
+    assert_eq!(UserLog::verify_all(&valid_logs), Ok(()));
+    for index in [0, 127, 128, 255, 259] {
+        let mut logs = valid_logs.clone();
+        logs[index] = forged_log.clone();
+        assert!(UserLog::verify_all(&logs).is_err(), "index {index}");
+    }
+}
