@@ -1,9 +1,10 @@
 //! How an operation becomes durable. See `journal/live-commits.md`.
 //!
-//! An operation is a savepoint in a SQLite transaction, which normally commits right after it. One
+//! An operation runs in a SQLite transaction, which normally commits right after it. One
 //! live message dirties about six pages, and the next dirties mostly the same ones. So after live
 //! messages the transaction stays open, and only their envelopes are synced, to the redo log. If
-//! that transaction is lost, admitting the envelopes again reproduces it.
+//! that transaction is lost, admitting the envelopes again reproduces it. Other operations in it
+//! have a savepoint, so that their failure costs no replay.
 
 use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
@@ -153,8 +154,11 @@ impl Engine {
             (self.connection.total_changes(), self.upload_state.get_last_number());
         let is_unmeasured =
             record.as_ref().is_some_and(|record| self.reserve.defer_measurement(record.get_size()));
+        // A savepoint copies every page that changes, and live messages rarely fail.
+        let has_savepoint =
+            self.migration != Migration::Committed || !(is_unmeasured || self.redo_log.is_empty());
         let mut output = None;
-        let mut result = self.run_in_savepoint(is_unmeasured, operation, &mut output);
+        let mut result = self.run_operation(is_unmeasured, has_savepoint, operation, &mut output);
         let has_written = self.connection.total_changes() != change_count;
         if has_written && self.migration == Migration::Committed {
             // A replay selects records by sequence, and cannot seal the same acknowledgment again.
@@ -168,7 +172,9 @@ impl Engine {
             self.roll_back_transaction();
         }
         // A refused argument has written nothing, and must not cost a replay of every group.
-        if result.as_ref().is_err_and(|error| has_written || matches!(error, Error::Store(_))) {
+        let may_have_undone_writes = has_written || is_unmeasured;
+        if result.as_ref().is_err_and(|it| may_have_undone_writes || matches!(it, Error::Store(_)))
+        {
             self.gate = gate;
             self.memory.contact = contact;
             // A read-only operation stands although its maintenance has failed.
@@ -178,8 +184,7 @@ impl Engine {
             }
             self.memory.groups_with_work.extend(groups_with_work);
             self.memory.groups_awaiting_lookups.extend(groups_awaiting_lookups);
-            self.memory.clear_caches();
-            self.group_caches.clear();
+            self.clear_caches();
         }
         // SQLite reports an exceeded quota as a failed write.
         if matches!(&result, Err(Error::Store(cause))
@@ -206,8 +211,22 @@ impl Engine {
                 self.check_fsync_status().map(|()| value)
             }
             (_, Err(error)) => Err(error),
-            (None, Ok(())) => unreachable!("a savepoint commits only after its operation"),
+            (None, Ok(())) => unreachable!("a batch commits only after its operation"),
         }
+    }
+
+    /// Forgets what a transaction that was rolled back may have changed.
+    fn clear_caches(&mut self) {
+        self.memory.clear_caches();
+        self.group_caches.clear();
+        self.reset_table_flags();
+    }
+
+    /// Makes the next commit query the tables that it has found empty, whose rows a rollback can restore.
+    fn reset_table_flags(&mut self) {
+        self.memory.may_have_unconfirmed_grants = true;
+        self.memory.may_have_undelivered_exclusions = true;
+        self.upload_state.may_have_waiting_groups = true;
     }
 
     /// The operation that has found the damage is rolled back, so the request needs a transaction.
@@ -230,19 +249,23 @@ impl Engine {
     }
 
     /// An unmeasured operation, such as a replay, is never refused for lack of space. `output` is set
-    /// if `operation` succeeds, even if the savepoint then fails.
-    fn run_in_savepoint<T>(
+    /// if `operation` succeeds, even if its commit then fails.
+    fn run_operation<T>(
         &mut self,
         is_unmeasured: bool,
+        has_savepoint: bool,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
         output: &mut Option<Output<T>>,
     ) -> Result<(), Error> {
+        let batch = match has_savepoint {
+            true => self.gate.begin(&self.connection)?,
+            false => self.gate.begin_without_savepoint(&self.connection)?,
+        };
         let mut transaction = Transaction::new(
-            self.gate.begin(&self.connection)?,
+            batch,
             &mut self.memory,
             &mut self.group_caches,
             &mut self.upload_state,
-            &self.network,
         );
         transaction.is_space_short = self.reserve.space.is_short();
         let change_count = self.connection.total_changes();
@@ -299,21 +322,23 @@ impl Engine {
         self.replay_records().inspect_err(|_| {
             self.roll_back_transaction();
             self.gate = gate;
-            self.memory.clear_caches();
-            self.group_caches.clear();
+            self.clear_caches();
         })
     }
 
     pub(crate) fn replay_records(&mut self) -> Result<(), Error> {
         self.gate.reload(&self.connection)?;
+        self.reset_table_flags();
         // Beside an older backup, a record can have a message that still needs its acknowledgment.
-        self.run_in_savepoint(
+        self.run_operation(
+            true,
             true,
             |transaction| transaction.uploads.load_upload_number(),
             &mut None,
         )?;
         for envelopes in self.redo_log.list_records(self.get_feed_sequence())? {
-            self.run_in_savepoint(
+            self.run_operation(
+                true,
                 true,
                 |transaction| transaction.admit_all(envelopes, Source::Relay),
                 &mut None,

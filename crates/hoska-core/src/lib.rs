@@ -244,6 +244,7 @@ impl Engine {
         self.transact(|transaction| {
             Ok(transaction.gate.execute(update, [codec::encode(&network)])?)
         })?;
+        self.upload_state.adopt_directory(&network);
         self.network = network;
         Ok(())
     }
@@ -310,6 +311,7 @@ impl Engine {
             connection.query_row("SELECT * FROM profile", [], |row| row.try_into())?;
         let (gate, secrets) =
             (Gate::open(&connection, environment.limits)?, decode::<DeviceSecrets>(&secrets)?);
+        let network: Network = decode(&network)?;
         let mut engine = Self {
             redo_log: RedoLog::open(directory, secrets.id(), gate.get_counts().last_sequence)?,
             gate,
@@ -323,13 +325,13 @@ impl Engine {
             connection,
             backup_source: BackupSource::default(),
             directory: directory.clone(),
-            network: decode(&network)?,
             workload: Workload::Live,
             user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,
             small_transaction_count: 0,
             group_caches: GroupCaches::default(),
-            upload_state: UploadState::default(),
+            upload_state: UploadState::new(&network),
+            network,
             memory: Memory::new(environment, secrets, decode(&contact)?),
         };
         if engine.migration == Migration::Opening {

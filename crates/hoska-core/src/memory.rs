@@ -54,6 +54,8 @@ pub struct Memory {
     pub lookup_times: BTreeMap<Topic, SyncTime>,
     /// False only if `unconfirmed_grants` is empty, which saves each commit its queries.
     pub may_have_unconfirmed_grants: bool,
+    /// False only if `undelivered_exclusions` is empty and every row of `pending_exclusions` is listed.
+    pub may_have_undelivered_exclusions: bool,
     /// The inboxes of the devices that queued grants and links admit, by group.
     pub invitee_inboxes: BTreeMap<Topic, BTreeSet<Topic>>,
     pub synced_topics: BTreeSet<Topic>,
@@ -120,6 +122,7 @@ impl Memory {
             groups_awaiting_lookups: BTreeSet::new(),
             lookup_times: BTreeMap::new(),
             may_have_unconfirmed_grants: true,
+            may_have_undelivered_exclusions: true,
             invitee_inboxes: BTreeMap::new(),
             synced_topics: BTreeSet::new(),
             partial_topics: BTreeSet::new(),
@@ -150,7 +153,6 @@ impl Memory {
     /// Forgets what a transaction that was rolled back may have changed.
     pub fn clear_caches(&mut self) {
         self.log_delegates.clear();
-        self.may_have_unconfirmed_grants = true;
         self.answer_log.clear();
     }
 

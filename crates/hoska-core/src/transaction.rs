@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hoska_gate::Batch;
 use hoska_group::Author;
-use hoska_wire::{Network, Topic};
+use hoska_wire::Topic;
 
 use crate::events::buckets::Buckets;
 use crate::events::chains::Chains;
@@ -68,7 +68,6 @@ impl<'a> Transaction<'a> {
         memory: &'a mut Memory,
         caches: &'a mut GroupCaches,
         upload_state: &'a mut UploadState,
-        network: &'a Network,
     ) -> Self {
         memory.advance_clock();
         Self {
@@ -84,7 +83,7 @@ impl<'a> Transaction<'a> {
             user_logs: UserLogs::new(*gate, &mut caches.logs),
             invitations: Invitations::new(*gate),
             operations: Operations::new(*gate),
-            uploads: Uploads::new(*gate, upload_state, network),
+            uploads: Uploads::new(*gate, upload_state),
             deferred_events: DeferredEvents::new(*gate),
             gate,
             memory,
@@ -122,8 +121,10 @@ impl<'a> Transaction<'a> {
         check: impl FnOnce(Priority) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.uploads.save_waiting_operations(self.memory.get_save_conditions())?;
-        self.finish_exclusion_delivery()?;
-        self.track_delivered_logs()?;
+        if self.memory.may_have_undelivered_exclusions {
+            self.finish_exclusion_delivery()?;
+            self.track_delivered_logs()?;
+        }
         let confirmation_delay = self.confirm_saved_invitations()?;
         self.flush_rows()?;
         let request_delay = self.gate.get_request_delay()?;

@@ -27,13 +27,20 @@ pub struct Batch<'a> {
     pub(crate) unresolved: HashSet<EventId>,
     pub(crate) outcomes: OutcomeCache,
     pub(crate) filter: AbsenceFilter,
+    has_savepoint: bool,
     is_committed: bool,
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn begin(gate: &'a mut Gate, connection: &'a Connection) -> Result<Self, Error> {
-        // Unlike `Connection::savepoint`, this compiles no SQL, which would cost as much as a read.
-        connection.prepare_cached("SAVEPOINT gate")?.execute([])?;
+    pub(crate) fn begin(
+        gate: &'a mut Gate,
+        connection: &'a Connection,
+        has_savepoint: bool,
+    ) -> Result<Self, Error> {
+        if has_savepoint {
+            // Unlike `Connection::savepoint`, this compiles no SQL, which would cost as much as a read.
+            connection.prepare_cached("SAVEPOINT gate")?.execute([])?;
+        }
         Ok(Self {
             tables: Tables { connection },
             counters: gate.counters,
@@ -42,6 +49,7 @@ impl<'a> Batch<'a> {
             held_counts: BTreeMap::new(),
             unresolved: HashSet::default(),
             filter: AbsenceFilter::default(),
+            has_savepoint,
             is_committed: false,
         })
     }
@@ -158,7 +166,10 @@ impl<'a> Batch<'a> {
             self.execute("REPLACE INTO gate_topics VALUES (?, ?)", (topic.0, held_count))?;
         }
         self.counters.store(&self.gate.counters, self.connection)?;
-        self.execute("RELEASE gate", [])?;
+        // This fails if an error has ended the transaction.
+        if self.has_savepoint || self.connection.is_autocommit() {
+            self.execute("RELEASE gate", [])?;
+        }
         self.is_committed = true;
         self.gate.counters = self.counters;
         self.gate.outcomes = self.outcomes;
@@ -188,9 +199,12 @@ impl Drop for Batch<'_> {
     fn drop(&mut self) {
         // Some errors end the transaction by themselves.
         if !self.is_committed && !self.connection.is_autocommit() {
-            let result =
-                self.execute("ROLLBACK TO gate", []).and_then(|_| self.execute("RELEASE gate", []));
-            let _ = result.or_else(|_| self.execute("ROLLBACK", []));
+            let is_rolled_back = self.has_savepoint
+                && self.execute("ROLLBACK TO gate", []).is_ok()
+                && self.execute("RELEASE gate", []).is_ok();
+            if !is_rolled_back {
+                let _ = self.execute("ROLLBACK", []);
+            }
         }
     }
 }

@@ -217,7 +217,16 @@ impl Gate {
     /// Starts a transaction, which is nested if `connection` is in one. The caller's own writes
     /// through [`Batch::execute`] join it.
     pub fn begin<'a>(&'a mut self, connection: &'a Connection) -> Result<Batch<'a>, Error> {
-        Batch::begin(self, connection)
+        Batch::begin(self, connection, true)
+    }
+
+    /// Like [`Self::begin`], but dropping the batch rolls back the whole transaction that `connection`
+    /// is in. SQLite then keeps no copy of each page that the batch changes.
+    pub fn begin_without_savepoint<'a>(
+        &'a mut self,
+        connection: &'a Connection,
+    ) -> Result<Batch<'a>, Error> {
+        Batch::begin(self, connection, connection.is_autocommit())
     }
 
     /// Returns the committed counts.

@@ -442,3 +442,27 @@ fn missing_events_are_listed_once_each_whatever_their_backoff() {
     let pages = [(); 4].map(|()| batch.list_missing_events(&mut cursor, 2).unwrap());
     assert_eq!(pages.concat(), Vec::from_iter((100..105).map(|number| (TOPIC, build_id(number)))));
 }
+
+#[test]
+fn batch_without_a_savepoint_commits_into_its_transaction_or_rolls_all_of_it_back() {
+    let Store { connection, mut gate, .. } = Store::new(Limits::default());
+    let count_entries = || connection.query_row("SELECT count(*) FROM gate_log", [], |r| r.get(0));
+    connection.execute_batch("BEGIN").unwrap();
+    for (number, is_committed, expected_count) in [(1, true, 1), (2, false, 0)] {
+        let mut batch = gate.begin_without_savepoint(&connection).unwrap();
+        let candidate = batch.offer(build_event(number, true, &[])).unwrap().unwrap();
+        process(&mut batch, candidate).unwrap();
+        if is_committed {
+            batch.commit().unwrap()
+        } else {
+            drop(batch)
+        }
+        assert_eq!(connection.is_autocommit(), !is_committed);
+        assert_eq!(count_entries(), Ok(expected_count));
+    }
+
+    connection.execute_batch("BEGIN").unwrap();
+    let batch = gate.begin_without_savepoint(&connection).unwrap();
+    connection.execute_batch("ROLLBACK").unwrap();
+    assert!(matches!(batch.commit(), Err(Error::Store(_))));
+}

@@ -189,6 +189,7 @@ impl Transaction<'_> {
         self.publish_revocations(&log)?;
         self.publish_log(log)?;
         self.gate.execute("INSERT OR IGNORE INTO undelivered_exclusions VALUES (1)", [])?;
+        self.memory.may_have_undelivered_exclusions = true;
         self.load_invitee_inboxes()?;
         // A reset can reactivate this device, and a group that it has not entered needs the log
         // too.

@@ -76,6 +76,7 @@ impl Transaction<'_> {
             delete_exclusions(&self.gate, "topic IS NULL", ())?;
         }
         let contact = self.get_signer()?.contact;
+        self.memory.may_have_undelivered_exclusions = true;
         insert_exclusion(&self.gate, (None, device), contact.log.user_id(), &contact.name).map(drop)
     }
 
@@ -98,10 +99,10 @@ impl Transaction<'_> {
     /// Completes their lists once every group has the log. Another device may have taken it there, so
     /// they also wait for each group's frontier.
     pub(crate) fn track_delivered_logs(&mut self) -> Result<(), Error> {
+        if self.gate.has_row("SELECT 1 FROM undelivered_exclusions", [])? {
+            return Ok(());
+        }
         for position in list_unlisted_exclusions(&self.gate)? {
-            if self.gate.has_row("SELECT 1 FROM undelivered_exclusions", [])? {
-                break;
-            }
             for topic in self.groups.list_live_groups()? {
                 let group = self.groups.get_joined_group(topic)?;
                 insert_frontier(&self.gate, position, &group)?;
@@ -109,6 +110,7 @@ impl Transaction<'_> {
             self.memory.changes.has_unbound_events = true;
             finish_listing(&self.gate, position)?;
         }
+        self.memory.may_have_undelivered_exclusions = false;
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use hoska_device::sync::store::SyncStore;
 use hoska_device::{Engine, ErrorCategory};
 use hoska_wire::{Class, Envelope};
 
-use crate::support::{Peer, build_environment, build_message, build_network};
+use crate::support::{Peer, build_environment, build_message, build_network, withhold};
 
 /// Returns a member, its group, and the envelopes of `messages`, which it has not received.
 fn prepare_messages(messages: Vec<NewMessage>) -> (Peer, GroupId, Vec<Envelope>) {
@@ -87,6 +87,29 @@ fn failed_operation_does_not_undo_earlier_live_messages() {
     bob.receive(last).unwrap();
     assert_crash_preserves_state(&mut bob, group);
     assert_eq!(bob.restore_backup("backup").get_texts(group), ["0", "1", "2"]);
+}
+
+#[test]
+fn refused_live_batch_is_undone_and_earlier_live_messages_remain() {
+    let (bob, group, envelopes) = prepare_messages(build_messages(3));
+    let mut stranger = Peer::create_user("stranger");
+    let other_group = stranger.create_group_with(&mut []);
+    let orphan_id = stranger.send_text(other_group, "orphan");
+    let (_, orphan) = withhold(stranger.export(), orphan_id);
+    let mut environment = build_environment("no held events");
+    environment.limits.max_held = 0;
+    let mut bob = Peer::open_with_environment(bob.close(), environment);
+    bob.receive(envelopes[..1].to_vec()).unwrap();
+    let feed = bob.read_feed(0, MAX_PAGE_LENGTH).unwrap();
+
+    bob.receive(vec![envelopes[1].clone(), orphan]).unwrap_err();
+    assert_eq!(bob.get_feed_sequence(), feed.last().unwrap().sequence);
+    assert_eq!(bob.read_feed(0, MAX_PAGE_LENGTH).unwrap(), feed);
+    assert_crash_preserves_state(&mut bob, group);
+
+    bob.receive(envelopes[1..].to_vec()).unwrap();
+    assert_eq!(bob.get_texts(group), ["0", "1", "2"]);
+    assert_crash_preserves_state(&mut bob, group);
 }
 
 #[test]

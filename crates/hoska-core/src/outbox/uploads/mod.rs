@@ -2,7 +2,6 @@
 
 mod saving;
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_gate::Tables;
@@ -39,9 +38,27 @@ pub struct UploadState {
     /// on retained batches bounds their number.
     refusals: BTreeMap<UploadPosition, Refusal>,
     has_new_uploads: bool,
+    /// False only if `groups_awaiting_uploads` is empty, which saves each commit its query.
+    pub may_have_waiting_groups: bool,
+    /// The relays of the current directory, whose receipts alone count.
+    listed_relays: BTreeSet<RelayId>,
+    has_retention: bool,
 }
 
 impl UploadState {
+    pub fn new(network: &Network) -> Self {
+        let mut state = Self { may_have_waiting_groups: true, ..Self::default() };
+        state.adopt_directory(network);
+        state
+    }
+
+    /// Verifies the directory of `network` once for all later receipts.
+    pub fn adopt_directory(&mut self, network: &Network) {
+        let directory = network.verify_directory().ok();
+        self.listed_relays = directory.iter().flat_map(|it| &it.relays).map(|it| it.id).collect();
+        self.has_retention = directory.is_some_and(|it| it.retention_seconds.is_some());
+    }
+
     /// Returns a number that grows with each queued upload.
     pub fn get_last_number(&self) -> u64 {
         self.last_number
@@ -57,16 +74,14 @@ impl UploadState {
 pub struct Uploads<'a> {
     tables: Tables<'a>,
     state: &'a mut UploadState,
-    network: &'a Network,
-    listed_relays: OnceCell<BTreeSet<RelayId>>,
     /// The number of the last upload that an earlier transaction has queued.
     previous_number: u64,
 }
 
 impl<'a> Uploads<'a> {
-    pub fn new(tables: Tables<'a>, state: &'a mut UploadState, network: &'a Network) -> Self {
+    pub fn new(tables: Tables<'a>, state: &'a mut UploadState) -> Self {
         let previous_number = state.last_number;
-        Self { tables, state, network, listed_relays: OnceCell::new(), previous_number }
+        Self { tables, state, previous_number }
     }
 
     /// Continues the positions of the stored uploads, whose receipts now have an unknown age.
@@ -194,14 +209,6 @@ impl<'a> Uploads<'a> {
             .has_row("SELECT 1 FROM uploads WHERE id = ? AND +operation = ?", (id.0, operation))?)
     }
 
-    /// Returns the relays of the current directory, whose receipts alone count.
-    pub fn get_listed_relays(&self) -> &BTreeSet<RelayId> {
-        self.listed_relays.get_or_init(|| {
-            let relays = self.network.verify_directory().ok().into_iter().flat_map(|it| &it.relays);
-            relays.map(|relay| relay.id).collect()
-        })
-    }
-
     /// Stores what relays have answered for the upload at `position`, and saves its operation if it can.
     pub fn record_upload(
         &mut self,
@@ -221,7 +228,7 @@ impl<'a> Uploads<'a> {
             self.tables.query_optional(query, [position], |row| row.get(0))?;
         let Some(operation) = row else { return Ok(()) };
         let has_publisher_finished = report.relays.len() >= SAVED_RECEIPT_COUNT;
-        let listed = report.relays.iter().filter(|(id, _)| self.get_listed_relays().contains(id));
+        let listed = report.relays.iter().filter(|(id, _)| self.state.listed_relays.contains(id));
         let reported_signers =
             Signers::from_iter(listed.map(|(id, store_id)| (*id, Some(*store_id))));
         let mut signers = self.load_signers(position)?;

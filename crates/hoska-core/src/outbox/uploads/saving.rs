@@ -74,6 +74,7 @@ impl Uploads<'_> {
         if is_waiting {
             let insert = "INSERT OR IGNORE INTO groups_awaiting_uploads VALUES (?)";
             self.tables.execute(insert, [topic.0])?;
+            self.state.may_have_waiting_groups = true;
         } else {
             self.tables.execute("DELETE FROM uploads WHERE operation = ?", [operation])?;
         }
@@ -83,8 +84,13 @@ impl Uploads<'_> {
     /// Saves the operations that have waited for control events or invitations which are now saved
     /// or discarded.
     pub fn save_waiting_operations(&mut self, conditions: SaveConditions) -> Result<(), Error> {
+        if !self.state.may_have_waiting_groups {
+            return Ok(());
+        }
         let query = "SELECT topic FROM groups_awaiting_uploads";
-        for topic in self.tables.query_all(query, [], |row| row.get(0).map(Topic))? {
+        let topics = self.tables.query_all(query, [], |row| row.get(0).map(Topic))?;
+        self.state.may_have_waiting_groups = !topics.is_empty();
+        for topic in topics {
             if self.has_required_uploads(topic)? {
                 continue;
             }
@@ -143,7 +149,7 @@ impl Uploads<'_> {
             true => Vec::new(),
             false => self.tables.query_all(query, parameters, |row| row.get(0))?,
         };
-        if positions.is_empty() || !self.network.has_retention() {
+        if positions.is_empty() || !self.state.has_retention {
             return Ok(false);
         }
         positions.into_iter().try_for_each(|position| self.discard_receipts(position))?;
@@ -181,7 +187,7 @@ impl Uploads<'_> {
         let relays: BTreeSet<RelayId> =
             relays.as_deref().map(decode).transpose()?.unwrap_or_default();
         let store_ids: Signers = store_ids.as_deref().map(decode).transpose()?.unwrap_or_default();
-        let relays = relays.intersection(self.get_listed_relays());
+        let relays = relays.intersection(&self.state.listed_relays);
         Ok(relays.map(|relay| (*relay, store_ids.get(relay).copied().flatten())).collect())
     }
 
