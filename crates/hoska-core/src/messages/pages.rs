@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
 
+use foldhash::HashSet;
 use hoska_gate::State;
 use hoska_group::Content;
 use hoska_wire::{Class, Epoch, EventId, Topic};
@@ -92,6 +93,7 @@ impl Transaction<'_> {
             if is_ascending { (start, Bound::Unbounded) } else { (Bound::Unbounded, start) };
         let mut page = MessagePage { messages: Vec::new(), next_cursor: None };
         let (mut last_position, mut byte_count) = (None, 0);
+        let mut shown_ids = HashSet::default();
         let mut bound = match start {
             Bound::Included(start) | Bound::Excluded(start) => start.epoch.into(),
             Bound::Unbounded if is_ascending => 0,
@@ -105,8 +107,13 @@ impl Transaction<'_> {
             if !is_ascending {
                 positions.reverse();
             }
+            let marked_ids = self.list_marked_ids(&positions)?;
             for position in positions {
-                let Some(stored) = self.find_shown_message(topic, position)? else { continue };
+                let may_be_marked = marked_ids.contains(&position.id);
+                let Some(stored) = self.find_unhidden_message(topic, position, may_be_marked)?
+                else {
+                    continue;
+                };
                 if query.unread && !self.is_unread(&stored)? {
                     continue;
                 }
@@ -115,7 +122,10 @@ impl Transaction<'_> {
                     return Ok(page);
                 }
                 byte_count += stored.envelope.bytes().len();
-                page.messages.push(self.build_message(stored)?);
+                let follows_shown = stored.body.previous.is_some_and(|id| shown_ids.contains(&id));
+                let follows_gap = !follows_shown && self.follows_gap(&stored)?;
+                page.messages.push(self.build_message_with_gap(stored, follows_gap)?);
+                shown_ids.insert(position.id);
                 last_position = Some(position);
             }
             bound = i64::from(epoch) + if is_ascending { 1 } else { -1 };
@@ -169,11 +179,34 @@ impl Transaction<'_> {
         Ok(positions)
     }
 
+    /// Lists the late messages and hidden duplicates under the keys of `positions`.
+    fn list_marked_ids(&self, positions: &[Position]) -> Result<HashSet<EventId>, Error> {
+        let query = "SELECT id FROM late_messages WHERE id BETWEEN ?1 AND ?2
+                     UNION ALL SELECT id FROM hidden_duplicates WHERE id BETWEEN ?1 AND ?2";
+        let mut ids = HashSet::default();
+        for prefix in BTreeSet::from_iter(positions.iter().map(|it| it.id.key_prefix())) {
+            let (first, last) = EventId::bound_prefix(&prefix.0);
+            ids.extend(
+                self.gate.query_all(query, (first.0, last.0), |row| row.get(0).map(EventId))?,
+            );
+        }
+        Ok(ids)
+    }
+
     /// Skips duplicates of a draft, and messages of another key that has the same prefix.
     pub fn find_shown_message(
         &mut self,
         topic: Topic,
         position: Position,
+    ) -> Result<Option<StoredMessage>, Error> {
+        self.find_unhidden_message(topic, position, true)
+    }
+
+    fn find_unhidden_message(
+        &mut self,
+        topic: Topic,
+        position: Position,
+        may_be_marked: bool,
     ) -> Result<Option<StoredMessage>, Error> {
         let message = self.find_message(topic, position.id);
         let message = self.skip_damaged(message)?.flatten();
@@ -181,9 +214,10 @@ impl Transaction<'_> {
         else {
             return Ok(None);
         };
-        let is_hidden =
-            message.body.operation_id.is_some() && self.is_hidden_duplicate(position.id)?;
-        Ok((!is_hidden).then_some(message))
+        let is_hidden = may_be_marked
+            && message.body.operation_id.is_some()
+            && self.is_hidden_duplicate(position.id)?;
+        Ok((!is_hidden).then_some(StoredMessage { may_be_marked, ..message }))
     }
 
     pub(crate) fn get_stored_message(
@@ -198,10 +232,26 @@ impl Transaction<'_> {
         message.ok_or_else(|| Error::from_unknown_id("message", id))
     }
 
+    /// Returns whether the author's previous message is missing, although this device could read it.
+    fn follows_gap(&self, stored: &StoredMessage) -> Result<bool, Error> {
+        let Some(previous) = stored.body.previous else { return Ok(false) };
+        Ok(!matches!(self.gate.get_state(previous)?, Some(State::Settled(_)))
+            && self.keyring.has_secret_for(previous)?)
+    }
+
     pub(crate) fn build_message(&self, stored: StoredMessage) -> Result<Message, Error> {
+        let follows_gap = self.follows_gap(&stored)?;
+        self.build_message_with_gap(stored, follows_gap)
+    }
+
+    fn build_message_with_gap(
+        &self,
+        stored: StoredMessage,
+        follows_gap: bool,
+    ) -> Result<Message, Error> {
         let (is_unread, expects_acknowledgments) =
             (self.is_unread(&stored)?, self.expects_acknowledgments(&stored)?);
-        let StoredMessage { sequence, envelope, key, author, body } = stored;
+        let StoredMessage { sequence, envelope, key, author, body, may_be_marked } = stored;
         let member = key.view.view.find_member(author.author.user);
         let id = envelope.id();
         let (text, location, attachment) = match body.content {
@@ -225,13 +275,6 @@ impl Transaction<'_> {
             }) => (Some(caption), None, Some(Attachment { name, media_type, size })),
             _ => (None, None, None),
         };
-        let follows_gap = match body.previous {
-            Some(previous) => {
-                !matches!(self.gate.get_state(previous)?, Some(State::Settled(_)))
-                    && self.keyring.has_secret_for(previous)?
-            }
-            None => false,
-        };
         let urgent = envelope.header().class == Class::Urgent;
         // A readmitted user can acknowledge the message too, and must not count for a recipient.
         let mut acknowledged_by = self.list_acknowledging_users(id)?;
@@ -245,7 +288,7 @@ impl Transaction<'_> {
             author_device_id: author.author.device,
             text,
             parent: envelope.header().dependencies.first().copied(),
-            after_removal: self.is_after_removal(id)?,
+            after_removal: may_be_marked && self.is_after_removal(id)?,
             sealed_unsynced: is_own && self.operations.find_unsynced_mark(id)?.is_some(),
             follows_gap,
             sent_at_ms: body.sent_at_seconds.saturating_mul(1000),

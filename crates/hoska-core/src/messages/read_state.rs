@@ -18,8 +18,8 @@ impl Transaction<'_> {
         let id = message.envelope.id();
         Ok(message.body.content.is_known()
             && self.is_incoming_and_unmarked(message)?
-            && !self.is_marked_late(id)?
-            && !self.is_hidden_duplicate(id)?)
+            && !(message.may_be_marked
+                && (self.is_marked_late(id)? || self.is_hidden_duplicate(id)?)))
     }
 
     /// Returns whether `message` is another user's and has not been marked as read.

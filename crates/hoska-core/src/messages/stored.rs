@@ -20,6 +20,8 @@ pub struct StoredMessage {
     pub key: Arc<ReadKey>,
     pub author: RosterEntry,
     pub body: Message,
+    /// False only if it is neither late nor a hidden duplicate, which saves a page those lookups.
+    pub may_be_marked: bool,
 }
 
 impl Transaction<'_> {
@@ -70,7 +72,7 @@ impl Transaction<'_> {
         };
         let body = open_message(&envelope, &key.content_key).map_err(|_| build_error())?;
         let author = key.view.get_author(body.author_index).ok_or_else(build_error)?;
-        Ok(Some(StoredMessage { sequence, envelope, key, author, body }))
+        Ok(Some(StoredMessage { sequence, envelope, key, author, body, may_be_marked: true }))
     }
 
     /// Turns the error for a damaged event into `None` and a request, so that a list shows the others.
