@@ -77,7 +77,19 @@ On the virtual clock, with the reference link, 12 relays in three zones and a de
 Of the drafts of connected devices in the simulator's seeds 120,000,000 to 120,000,099, 426 were queued before and 297 after, and 20 and 6 for over 3 s. Other changes of the same day are included.
 Of 3,000 further seeds, none leaked and five failed. Three of those fail at 8ec59394 too. Seeds 1120000196 and 3120000113 are 0.15 and 1.5 s late with a device on a 30 kbit/s link; the first has no quorum, and I did not trace the second.
 
-I have no timing of real processes with leases alone. My one run was on a saturated machine (p50 631 ms, 0% idle), and showed only a clean check and no seal without evidence.
+417 device processes on the reference link, while one of four relays falls silent. The builds ran alternately with seeds 9101 to 9103, on a shared machine with a load average of 63 to 211 on 32 cores.
+"After" is e721cbc7, so it has the day's changes to relays but no takeover by the standby. The stage from the call to the seal is what leases change. All six checks were clean, and every seal had evidence.
+
+| Milliseconds | 8ec59394 | After |
+|---|---|---|
+| Call to seal, p50 | 53, 51, 50 | 14.5, 7.8, 7.4 |
+| Call to seal, p99 | 1,114, 1,458, 1,196 | 63, 31, 33 |
+| Send to apply, p50 | 108, 102, 106 | 78, 63, 64 |
+| Send to apply, p99 | 1,245, 1,507, 1,245 | 397, 475, 557 |
+| Worst window's p99 | 1,360, 1,655, 1,458 | 1,049, 1,131, 1,163 |
+
+The wait for the silent relay has moved from sealing to transit, which the takeover addresses. The p50 misses 55 ms: transit takes 45 ms, application 5 to 6 and sealing 7, which I did not profile.
+An earlier run without priority over the machine's builds had a p50 of 631 ms, with no idle CPU.
 
 ## What went wrong
 
@@ -86,6 +98,9 @@ I have no timing of real processes with leases alone. My one run was on a satura
 | A lease can stand in for any heartbeat. | The leases of new subscriptions postponed the 0.8 s heartbeats, and a catch-up that waits for those took 11.0 s instead of 8.7. | Only where renewals keep the interval by themselves |
 | A lease is unaffected by rounds. | The rounds after a failover found one connection and started the fallback. The replacement then revoked the lease for 90 ms, as if a timeout had made it. | No fallback starts while a lease lasts. |
 | The random test of relays would catch a defect. | Five mutations at once, such as dating by arrival and one vote fewer, failed six directed tests and not that one. | None. It checks recovery, and does not replace them. |
+
+The regression `late-key-on-a-narrow-link` was late with 2 of 32 seeds at e721cbc7, and with none before. In the one that I traced, its random corruption hit another byte, so four members requested a key every 0.6 s.
+Those broadcasts took 17 KB of a 30 kbit/s link in 12 s, and leases 0.5 KB. It passed again on a later commit, but nothing bounds the share of broadcasts on a narrow link.
 
 ## What stands in the way
 
