@@ -80,7 +80,7 @@ Skipping the status in healthy ticks also skipped the readiness, which had notic
 - **One request at a time.** The first version asked the second announcer 100 ms after the first, which returns to three copies in a congestion.
 
 In `tests/core/pushers.rs`, with 10 ms per hop, a message takes 30 ms, at most 200 ms when its pusher falls silent, and at most 700 ms when that omits it, commits slowly or is cut off from the publisher.
-Later messages take 30 ms again, and no subscriber has to compare.
+Later messages take 30 ms again, and no subscriber has to compare. A failure of the pusher was not timed with real processes.
 
 ### Pushing in parallel to the fsync
 
