@@ -87,7 +87,8 @@ were missing when it ended 15 s after the last send. Its device machines were sa
   deliveries. No relay had more than 2%. A machine's p50 followed its steal time (correlation 0.65), and its p99 its number of deliveries (0.88).
 - **Relays paid for their number.** At 1,900 deliveries/s each, the router thread took 21% of a core and the shards 9%. That is 5,300 deliveries per CPU-second.
 - **The silent relay was not visible** in the p99. The lost zone raised the p50 to 1.0 to 2.3 s, with 8,800 dials per second, 3.5 connections per
-  device and 1,258 seals without evidence. Its return was worse: a p50 of 2.6 to 3.3 s until the run ended.
+  device and 1,258 seals without evidence. Its return was worse: a p50 of 2.6 to 3.3 s until the run ended. The relay that was paused first is in another zone, so
+  this was one failure more than the quorums tolerate.
 
 ## Half of the senders cannot be idle
 
