@@ -94,3 +94,8 @@ were missing when it ended 15 s after the last send. Its device machines were sa
 
 A device can send one message in 30 s as an idle sender. About 91,000 of the devices are in a group, so they can send 3,030 per second if each
 does so on the dot, and the target needs 3,000. `traffic.idle_sender_share` reaches 38% over 300 s, and 44% with a `sender_skew` of 2. It was 14% before.
+
+## The second question for many machines
+
+Do leases, takeovers, one pusher per edge and the changes to the uplink hold where the network is real, at the devices per relay and the
+join ramp that collapsed? A quarter of the fleet runs the old and the new build on the same machines.

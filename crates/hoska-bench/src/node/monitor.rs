@@ -85,15 +85,15 @@ impl UsageMeter {
 
     /// Excludes what `process` has used so far.
     pub fn start(&mut self, process: &Process) {
-        self.cpu_seconds -= read_cpu_seconds(process.get_pid()).unwrap_or(0.0);
+        self.cpu_seconds -= read_cpu_seconds(process.get_pid()).unwrap_or(f64::NAN);
         let threads = list_thread_times(process.get_pid()).into_iter();
         self.initial_times = threads.map(|(id, _, times)| (id, times)).collect();
     }
 
     /// Adds what `process` has used. Call it once, before the process is killed.
     pub fn stop(&mut self, process: &Process) {
-        // A process that has exited by itself is reported elsewhere.
-        self.cpu_seconds += read_cpu_seconds(process.get_pid()).unwrap_or(0.0);
+        // The time is unknown if the process has exited, or if this one has no descriptor left.
+        self.cpu_seconds += read_cpu_seconds(process.get_pid()).unwrap_or(f64::NAN);
         self.peak_rss_bytes =
             self.peak_rss_bytes.max(read_peak_rss(process.get_pid()).unwrap_or(0));
         for (id, name, mut times) in list_thread_times(process.get_pid()) {
