@@ -99,3 +99,85 @@ does so on the dot, and the target needs 3,000. `traffic.idle_sender_share` reac
 
 Do leases, takeovers, one pusher per edge and the changes to the uplink hold where the network is real, at the devices per relay and the
 join ramp that collapsed? A quarter of the fleet runs the old and the new build on the same machines.
+
+## `8ec59394` and `b06c1550` at a quarter
+
+27,767 devices on 70 machines of 8 cores, and 18 relays on machines of 5. Both builds had the same machines and seed: 1,506 messages and
+362,000 deliveries per second for 45 s, 42% from idle senders, and one relay paused at 22 s. The new build ran first. Each cell is old → new.
+
+**Both runs are void.** None of 16.3M deliveries was missing, but 723 → 2,394 took over 10 s, at most 17.6 → 32.5 s. The hosts took 19% → 15%
+of the device machines' time, and up to 59% of one.
+
+| Phase, by machine | Half | 90% | Last |
+|---|---|---|---|
+| Provisioning, s | 13.1 → 15.5 | 13.4 → 15.8 | 13.8 → 16.3 |
+| Joining, with starts over 50 s | 54.0 → 54.4 | 54.3 → 54.8 | 55.2 → 55.2 |
+| A machine's p50 of send-to-apply, ms | 283 → 128 | 344 → 178 | 467 → 631 |
+| A machine's p99, ms | 2,163 → 1,835 | 2,228 → 2,163 | 6,750 → 8,192 |
+
+| By request, before the fault, ms | Limit | p50 | p90 | p99 | Last sample | Mean in the slowest 1% |
+|---|---|---|---|---|---|---|
+| `call` | 0 | 1.5 → 1.5 | 5 → 4 | 125 → 52 | 1,550 → 2,406 | 92 → 150 |
+| `seal` | 0.6 | **153 → 36** | 580 → 232 | 1,363 → 1,533 | 3,203 → 5,821 | **1,653 → 1,596** |
+| `transit` | 45 | 91 → 79 | 143 → 147 | 422 → 793 | 2,165 → 29,533 | 256 → 1,202 |
+| `socket` | 0 | 0.3 → 0.4 | 7 → 9 | 51 → 112 | 1,583 → 2,019 | 10 → 70 |
+| `apply` | 0.7 | 3.2 → 2.7 | 24 → 33 | 135 → 443 | 1,998 → 4,054 | 23 → 231 |
+| **Send-to-apply** | **46** | **272 → 137** | 748 → 562 | **1,622 → 2,132** | 3,672 → 29,902 | 2,035 → 3,249 |
+| Seal-to-saved, whole run | 46 | 89 → 101 | 197 → 287 | 713 → 1,753 | 5,091 → 4,118 | |
+
+Over the whole run the p50 was 291 → 139 ms, the p99 2.29 → 2.06 s, and the worst 5 s had a p99 of 4.4 → 2.8 s. The failure raised the old
+build's p99 from 1.5 to 2.5 s, and is within the new build's variation.
+
+| Whole run | User | System | Softirq | Steal | Disk wait | Idle | fsync p50, p99 in ms |
+|---|---|---|---|---|---|---|---|
+| Device machines, % | 28 → 35 | 17 → 20 | 3 → 4 | 19 → 15 | 6 → 7 | 27 → 19 | 1.5, 32 → 1.8, 43 |
+| Relay machines, % | 11 → 11 | 24 → 25 | 5 → 5 | 19 → 17 | 1 → 1 | 41 → 40 | 1.1, 13 → 1.2, 15 |
+
+| | Old | New |
+|---|---|---|
+| The network's own round trip: p50, p90, p99 in ms | 9.6, 47, 184 | 13.4, 59, 340 |
+| A relay machine sends, per second | 11.1 MB in 19,750 packets | 10.8 MB in 27,040 packets |
+| Writes to devices per delivery | 0.66 | 1.00 |
+| Relay threads, % of a core: shards, router, holder, reader | 33, 26, 14, 6 | 41, 24, 16, 5 |
+| Writer thread per delivery: CPU, and times scheduled | 636 µs, 3.3 | 755 µs, 5.0 |
+| Connections per device | 2.01 to 2.10 | 2.11 to 2.19 |
+
+### What stands in the way
+
+1. **The first seal in a large group.** With leases, 52% of the seals in groups of 200 users or more still took over 40 ms, against 13% in direct conversations.
+   A device's first send there took 28 ms at p10, 48 at p50 and 325 at p90; its later ones took 1.8, 21 and 148. Less than a round trip is no round.
+   It matches the 22 to 24 ms for recomputing 690 wraps, which a device must do before it seals under a key. That was not profiled.
+   The seal was the largest stage in 60% of the slowest 1%.
+2. **Slow machines.** A machine's p50 follows its steal time (correlation 0.76) and its fsync p99 (0.88), and not its number of deliveries (0.05). Three
+   of the four machines with the highest p99 had over 50% steal. The median machine's p99 is 1.8 s all the same, so most of the tail arises before the
+   recipient. The slowest delivery was to a device in over 100 groups, on the fourth machine.
+3. **The network.** Four crossings at the median round trip are 27 ms of the 39 ms by which `transit` exceeds the link.
+4. **Writing at once costs the devices.** Half as many writes again came with 19% more CPU per delivery, and with a longer tail of `transit` and
+   `apply`. Other changes are in the same difference.
+
+### Joining
+
+Both builds joined at the rate per relay that collapsed with 72 relays, so this run cannot show that the collapse is fixed. With starts over 35 s
+instead of 50, `b06c1550` had 70% of its devices joined 5 s after the last start, and 94% after 25 s. By then the relays had refused 292,000 requests as
+overloaded and 85,000 as unavailable, and devices had 2.8 connections each. No link was down, so listeners also grow without link timeouts.
+I had allowed joining too little time, and ended that run. It was to lose a zone, so that case has no figure for the new build.
+
+## The relay budget on one machine
+
+`scenarios/t1-relay-budget.toml` and `t12-relay-budget.toml` with 9,100 storeless clients for 35 s, on 32 cores that ran nothing else. One run each, all clean.
+`97044ad6` adds the standby's takeover to `d8ab452e`. Cells are in ms, with windows of 5 s.
+
+| Share of the relays' load | Failure | Commit | p50, p99 outside the failure | Worst window's p99 | Steal |
+|---|---|---|---|---|---|
+| A quarter: 176,000 deliveries/s | One relay | `d8ab452e` | 52, 130 | 1,524 | 9% |
+| | | `97044ad6` | 51, 68 | 246 | 0% |
+| | A zone | `d8ab452e` | 93, 1,065 | 2,982 | 15% |
+| | | `97044ad6` | 71, 274 | 1,393 | 14% |
+| Half: 365,000 deliveries/s | One relay | `d8ab452e` | 166, 565 | 1,737 | 11% |
+| | | `97044ad6` | 122, 270 | 983 | Unknown |
+
+**The full share does not fit on this machine.** At half of it the machine was 81% busy, and the relays used 7.6 of its cores. The rest is the
+clients: without LTO a sync client takes about 90 µs per delivery, in a flat profile with 21% in ordered maps and 13% in the kernel.
+
+In both runs of `97044ad6` with one failed relay, the process of the clients could not read `/proc` at the end, so the relays' CPU time is unknown. It had
+probably used its 20,000 descriptors, although only two connections per client were established. The scenarios now have fewer clients.
