@@ -69,6 +69,7 @@ impl Engine {
             if !is_acceptance {
                 transaction.groups.get_joined_group(group_id)?;
                 transaction.check_not_blocked(group_id)?;
+                transaction.seal_batched_removals(group_id)?;
                 transaction.rotate_before_membership_event(group_id)?;
                 transaction.author_events(group_id, |group, local, rng| {
                     group.set_unsynced_sealing(local, is_held, rng)
@@ -199,6 +200,7 @@ impl Transaction<'_> {
         topic: GroupId,
         user_ids: &[UserId],
     ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
+        self.seal_batched_removals(topic)?;
         let group = self.groups.get_joined_group(topic)?;
         let membership_gaps = group.list_membership_gaps();
         let is_reverted = !list_reverted_removals(&self.gate, &group)?.is_empty();
@@ -231,6 +233,7 @@ impl Transaction<'_> {
     }
 
     fn close_group(&mut self, topic: GroupId) -> Result<(), Error> {
+        self.seal_batched_removals(topic)?;
         self.check_not_blocked(topic)?;
         if self.has_unsealed_work(topic)? {
             let reason =
@@ -248,6 +251,7 @@ impl Transaction<'_> {
         role: Role,
         timing: Timing,
     ) -> Result<(), Error> {
+        self.seal_batched_removals(topic)?;
         if role == Role::Member && self.has_queued_promotion(topic, user_id)? {
             self.queue_demotion(topic, user_id)?;
         }

@@ -113,6 +113,9 @@ impl Engine {
         })?;
         self.transact(|transaction| {
             transaction.check_reviewed_users(group_id, admission)?;
+            if transaction.has_batched_removal_of(group_id, admission)? {
+                transaction.seal_batched_removals(group_id)?;
+            }
             transaction.admit_members(group_id, admission, role.into(), timing)
         })
     }
@@ -153,12 +156,9 @@ impl Transaction<'_> {
         if self.has_queued_leave(topic)? {
             return Err(Error::NotPermitted("this user's leave of the group is queued".into()));
         }
-        if self.memory.change_batches.has_changes(topic, ChangeKind::Removal) {
-            for user in admission.list_users() {
-                if self.is_removal_queued(topic, user)? {
-                    self.run_queued_removals(topic)?;
-                }
-            }
+        // The caller has taken the user for a member, and the grant would undo the removal.
+        if self.has_batched_removal_of(topic, admission)? {
+            return Err(Error::NotPermitted("the user's removal is queued".into()));
         }
         let (contacts, group) =
             (self.update_contacts(admission)?, self.groups.get_joined_group(topic)?);
@@ -189,6 +189,9 @@ impl Transaction<'_> {
             (has_joiner || role == hoska_group::Role::Admin || admission.is_readmission)
                 && self.uses_relays()?;
         let timing = if needs_relays { timing } else { Timing::Immediate };
+        if timing == Timing::Immediate {
+            self.seal_batched_removals(topic)?;
+        }
         // A readmission need not wait for drafts, because it restores their interval anyway.
         let follows_drafts =
             has_joiner && !admission.is_readmission && self.has_unsealed_work(topic)?;
@@ -349,6 +352,7 @@ impl Transaction<'_> {
         topic: GroupId,
         recovery_key: Option<&RecoveryKey>,
     ) -> Result<(), Error> {
+        self.seal_batched_removals(topic)?;
         // Drafts behind any other blocker may never be sealed.
         let verdict = self.find_sealing_blocker(topic, Subject::Change, Timing::AfterSync)?;
         let can_queue = verdict.err().is_none_or(|blocker| allows_queuing(&blocker));

@@ -6,6 +6,7 @@
 use hoska_group::{DeviceKeys, NoticeItem, UserLog};
 use hoska_wire::{EventId, Topic};
 
+use super::admission::Admission;
 use super::batches::{MAX_BATCH_USER_COUNT, can_remove_in_batch};
 use super::queued_changes::QueuedChange;
 use crate::Engine;
@@ -261,15 +262,7 @@ impl Transaction<'_> {
         }
         // An export seals the drafts, so it makes the removals that it can, and keeps the rows.
         let is_current = self.has_current_view(topic)?;
-        let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done
-                     AND user NOT IN (SELECT user FROM restored_removals)";
-        let mut users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
-        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
-        users.retain(|&user| can_remove_in_batch(&group, own_user, user));
-        drop(group);
-        for users in users.chunks(MAX_BATCH_USER_COUNT) {
-            self.run_removals(topic, users)?;
-        }
+        self.seal_batched_removals(topic)?;
         let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done";
         for user in self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))? {
             if self.gate.has_row("SELECT 1 FROM restored_removals WHERE user = ?", [user.0])? {
@@ -283,6 +276,34 @@ impl Transaction<'_> {
         }
         self.run_sibling_removals(topic, is_current)?;
         self.run_queued_demotions(topic, is_current)
+    }
+
+    /// Lists the members whose stored removals can be sealed now. No permit is given while there is one.
+    pub(crate) fn list_batched_removals(&mut self, topic: Topic) -> Result<Vec<UserId>, Error> {
+        let query = "SELECT user FROM queued_removals WHERE topic = ? AND NOT is_done
+                     AND user NOT IN (SELECT user FROM restored_removals)";
+        let mut users = self.gate.query_all(query, [topic.0], |row| row.get(0).map(UserId))?;
+        if users.is_empty() || !self.groups.is_live_in(topic)? {
+            return Ok(Vec::new());
+        }
+        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
+        users.retain(|&user| can_remove_in_batch(&group, own_user, user));
+        Ok(users)
+    }
+
+    pub(crate) fn has_batched_removal_of(
+        &mut self,
+        topic: Topic,
+        admission: &Admission,
+    ) -> Result<bool, Error> {
+        let users = self.list_batched_removals(topic)?;
+        Ok(admission.list_users().iter().any(|user| users.contains(user)))
+    }
+
+    /// Seals those removals. A call must do that before it reads who is a member.
+    pub(crate) fn seal_batched_removals(&mut self, topic: Topic) -> Result<(), Error> {
+        let users = self.list_batched_removals(topic)?;
+        users.chunks(MAX_BATCH_USER_COUNT).try_for_each(|it| self.run_removals(topic, it).map(drop))
     }
 
     /// Makes the queued removals of `users` in one event. Returns false if that is refused.

@@ -92,6 +92,13 @@ impl Transaction<'_> {
                 _ => return Ok(Err(describe_reverted_exclusion(&group))),
             }
         }
+        let removed_users = self.list_batched_removals(topic)?;
+        if match subject {
+            Subject::Secrets(user) => removed_users.contains(&user),
+            _ => !removed_users.is_empty(),
+        } {
+            return Ok(Err(SealingBlocker::new(BlockerKind::Unsynced, Vec::new(), Vec::new())));
+        }
         let has_relays = self.memory.get_sync_progress(topic) > SyncProgress::FilesOnly;
         let sync = (self.assess_sync(topic, timing)?, BlockerKind::Unsynced, Vec::new());
         let (evidence, users) = self.assess_lookups(&group, subject, timing)?;
@@ -122,6 +129,7 @@ impl Transaction<'_> {
 
     /// Like [`Self::find_sealing_blocker`], for a call that cannot be queued.
     pub fn require_permit(&mut self, topic: Topic, subject: Subject) -> Result<SealPermit, Error> {
+        self.seal_batched_removals(topic)?;
         self.find_sealing_blocker(topic, subject, Timing::Immediate)?
             .or_else(|blocker| Err(self.convert_blocker(topic, blocker)?))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hoska_device::Admission;
 use hoska_device::sync::store::{LookupOutcome, SyncStore, UploadReport};
-use hoska_group::RevocationInbox;
+use hoska_group::{Author, Notice, Request, RequestKind, RevocationInbox, SharedKey, open_notice};
 use hoska_wire::{Class, Envelope};
 
 use super::*;
@@ -136,6 +136,74 @@ fn other_admin_makes_no_cutoff_until_a_burst_pauses() {
     }
     wait(&mut bob, 2);
     assert!(list_uploads(&mut bob).len() > upload_count);
+}
+
+#[test]
+fn call_that_needs_a_member_does_not_undo_its_batched_removal() {
+    for is_leave in [false, true] {
+        let (mut alice, group, mut members) = start_admin();
+        remove_members(&mut alice, group, &mut members[..2]);
+        let user_id = members[1].get_user_id();
+        let options = LeaveOptions { successor: Some(user_id), ..LeaveOptions::default() };
+        let result = match is_leave {
+            true => alice.leave_group(group, &options),
+            false => alice.set_role(group, user_id, Role::Admin),
+        };
+        assert!(result.is_err());
+        alice.finish_batched_removal(group, user_id).unwrap();
+        alice.finish_sync(group);
+        assert_eq!(alice.get_member_names(group), ["alice", "dave", "erin"]);
+    }
+}
+
+#[test]
+fn addition_after_a_restart_gives_no_earlier_draft_to_a_user_with_a_batched_removal() {
+    let (mut alice, group, mut members) = start_admin();
+    remove_members(&mut alice, group, &mut members[..2]);
+    alice.queue_draft(group, build_message("between"));
+    alice = alice.restart("restarted");
+    alice.add_members(group, &[members[1].get_contact()], Role::Member).unwrap();
+    members[1].pull(&mut alice);
+    assert!(!has_text(&mut members[1], group, "between"));
+}
+
+#[test]
+fn immediate_rename_and_addition_are_hidden_from_a_user_with_a_batched_removal() {
+    for is_rename in [false, true] {
+        let (mut alice, group, mut members) = start_admin();
+        remove_members(&mut alice, group, &mut members[..2]);
+        let contacts = [Peer::create_user("frank").get_contact()];
+        match is_rename {
+            true => alice.rename_group(group, "Secret").unwrap(),
+            false => alice.add_members(group, &contacts, Role::Member).unwrap(),
+        }
+        members[1].pull(&mut alice);
+        assert_eq!(members[1].get_group_summary(group).unwrap().name, "Water");
+        assert!(!members[1].get_member_names(group).contains(&"frank".to_owned()));
+    }
+}
+
+#[test]
+fn key_request_of_a_user_with_a_batched_removal_gets_no_secret() {
+    let (mut alice, group, mut members) = start_admin();
+    remove_members(&mut alice, group, &mut members[..2]);
+    alice.mark_synced(group);
+    let feed = alice.read_feed(0, MAX_PAGE_LENGTH).unwrap();
+    let ids = feed.iter().filter(|it| it.kind == EventKind::Key).map(|it| it.event_id).collect();
+    let carol = &mut members[1];
+    let requester = Author { user: carol.get_user_id(), device: carol.get_device_id() };
+    let (kind, introduction) = (RequestKind::Keys, Vec::new());
+    let request = Request { kind, requester, attempt: 12, ids, introduction };
+    alice.handle_broadcast(group, &request.encode()).unwrap();
+    let (secrets, mut keys) = (carol.read_secrets(), Vec::new());
+    for envelope in list_uploads(&mut alice) {
+        if let Ok(Notice::KeyShare { keys: shared, .. }) =
+            open_notice(&envelope, &secrets).map(|it| it.notice)
+        {
+            keys.extend(shared);
+        }
+    }
+    assert!(!keys.is_empty() && keys.iter().all(|(_, key)| matches!(key, SharedKey::Control(_))));
 }
 
 #[test]
