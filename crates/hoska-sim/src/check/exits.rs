@@ -54,10 +54,11 @@ fn check_draft(
         details.summary.sealing_blocker.is_none_or(|it| it.kind == blocker.kind).then_some(())?;
         let admin = &simulation.records[device];
         let has_remedy = match blocker.kind {
-            BlockerKind::Dropped => history
-                .evaluate_view(&admin.control_events[&topic])
-                .dropped_users
-                .contains(&record.author.user),
+            BlockerKind::Dropped => {
+                let (user, events) = (record.author.user, &admin.control_events[&topic]);
+                history.evaluate_view(events).dropped_users.contains(&user)
+                    && !history.is_restoration_dependent(admin.author.user, user, events)
+            }
             BlockerKind::RevertedExclusion => {
                 !admin.list_reverted_users(history, topic).is_empty()
                     && history.can_readmit(admin.author.user, &admin.control_events[&topic])
@@ -106,13 +107,14 @@ fn check_restoration(
         let control_count = simulation.records[device].control_events[&topic].len();
         apply_remedy(simulation, Step::RestoreGaps { device, group })?;
         let gaps = list_gaps(simulation, device, topic);
-        // The restoration of an excluded admin's appointee may not be independent. It is then refused.
+        // A restoration that would not be independent is refused.
         let record = &simulation.records[device];
         let events = &record.control_events[&topic];
-        if events.len() == control_count
-            && simulation.history.has_objected_grant(record.author.user, events)
-        {
-            summary.count("restorations refused to an admin with an objected grant", 1);
+        let is_dependent = |&user: &Id| {
+            simulation.history.is_restoration_dependent(record.author.user, user, events)
+        };
+        if events.len() == control_count && gaps.iter().any(is_dependent) {
+            summary.count("restorations refused as not independent", 1);
             continue;
         }
         ensure!(
