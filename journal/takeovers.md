@@ -20,8 +20,8 @@ The limit on the reference link is 42 ms for a delivery, plus the detection time
 
 ## Delivery to the recipient
 
-`silent-relay` with real device processes on a 32-core virtual machine, seeds 9210 to 9212, all checks clean. The commit "Add switches for the alternatives to a
-takeover" has the alternatives. **The runs shared the machine**, the first three rows with each other and the last two with each other. That raised the p50 to
+`silent-relay` with real device processes on a 32-core virtual machine, seeds 9210 to 9212, all checks clean. Commit 63c84aa9 has the
+alternatives. **The runs shared the machine**, the first three rows with each other and the last two with each other. That raised the p50 to
 80–109 and 64–72 ms, so compare latencies only with the same run's other windows. Counts are per delivery, and include those of the rounds.
 
 | Design | p99 of the failure's window, ms | Of the other windows | Relay writes | Deliveries per relay CPU-second | Device bytes |
@@ -52,17 +52,20 @@ A report is checked with an `Echo`, not with any byte, because a busy device can
 
 | Case, seed | Machine | p50 | p99 | Worst window | Maximum | Connections per device |
 |---|---|---|---|---|---|---|
-| `zone-down-sparse`, 9203 | The development machine at a load of about 100 | 65 | 98 | 119 | 128 | 2.08 |
-| The same, 9210–9212 | All three cases at once on one machine | 95–115 | 252–868 | 270–1,196 | 354–1,634 | 2.09–2.11 |
+| `silent-relay`, 9206 | The development machine, with priority over other jobs that kept it busy; one run | 70 | 130 | 137 | 174 | 2.11 |
+| `two-relays-down-sparse`, 9208 | The same | 61 | 87 | 117 | 153 | 2.00 |
+| `zone-down-sparse`, 9203 | The same | 65 | 98 | 119 | 128 | 2.08 |
+| `zone-down-peak`, 9204 | The same, with an fsync p99 of 96 ms | 166 | 1,262 | 2,196 | 3,458 | 2.10 |
+| `zone-down-sparse`, 9210–9212 | All three cases at once on one machine | 95–115 | 252–868 | 270–1,196 | 354–1,634 | 2.09–2.11 |
 | `two-relays-down-sparse` | The same | 94–109 | 274–868 | 373–1,884 | 497–2,441 | 2.02–2.03 |
 | `zone-down-peak` | The same | 127–145 | 410–475 | 516–745 | 926–1,224 | 2.09–2.11 |
 
-In the shared runs the windows of the failure had 213–315 ms in the sparse cases and 291–389 ms at peak load, like the windows before it. The two windows over 1 s were the first of one run, before any
-failure, with fsyncs of up to 250 ms. At peak load the return of the zone is the worst time, with 504–745 ms: its slowest sends spent 0.3–0.6 s before the seal and up to 0.7 s in transit. That was not traced further.
-A run of `zone-down-peak` on the saturated development machine had 2.2 s in that window, and 0.5–0.9 s in the others.
+In the shared runs the windows of the failure had 209–315 ms in the sparse cases and 291–389 ms at peak load, like the windows before it. The two windows over 1 s were the first of one run, before any
+failure, with fsyncs of up to 250 ms. At peak load the return of the zone costs more than its loss, with 504–745 ms: its slowest sends spent 0.3–0.6 s before the seal and up to 0.7 s in transit. That was not traced further.
+The 2.2 s on the development machine are from that window too; its others had 0.5–0.9 s.
 
 These contended runs also show no flapping. With one silent relay of four there were exactly 3 suspicions in all 15 runs, and with two of twelve killed 20, 20 and 33, of which 20 are the failure itself.
-Packet loss and deep queues between relays were only simulated.
+Packet loss and deep queues between relays were not measured: two runs with a limit on the relays' uplinks showed no queue, so they prove nothing.
 
 ## What was wrong at first
 
@@ -73,7 +76,7 @@ Packet loss and deep queues between relays were only simulated.
 
 ## Slow relays
 
-A relay on a narrow link is not silent, so none of this helps there. Two regressions became late as timings shifted, and showed older faults.
+A relay on a narrow link is seldom silent, so none of this helps there. Two regressions became late as timings shifted, and showed older faults.
 
 | Cause | Change |
 |---|---|
