@@ -84,6 +84,26 @@ fn connection_that_resumes_is_compared_before_a_draft_is_sealed() {
 }
 
 #[test]
+fn idle_device_seals_without_a_removal_only_within_ten_seconds_of_it() {
+    for stall_seconds in 3..20 {
+        let (mut world, mut history, [admin, author]) = start_world(LinkProfile::SLOW, 0);
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        let stall = Duration::from_secs(stall_seconds);
+        let end_time = world.now + stall;
+        world.stall_link(author, stall);
+        world.get_store(admin).queue_uploads(&history.add_messages(20));
+        world.run_for(Duration::from_secs(2));
+        save_removal(&mut world, admin, &mut history);
+        let deadline = world.now + PROMISE;
+        world.run_for(end_time - world.now);
+        seal_draft(&mut world, author, history.topic, PROMISE);
+        let removal = &history.events[history.events.len() - 1..];
+        let has_removal = world.devices[author].store.has_events(removal);
+        assert!(has_removal || world.now <= deadline, "{stall:?}");
+    }
+}
+
+#[test]
 fn recent_round_is_repeated_after_a_short_suspension() {
     let (mut world, mut history, [admin, author]) = start_world(LinkProfile::REFERENCE, 0);
     world.relays.iter_mut().for_each(omit_live_events);
