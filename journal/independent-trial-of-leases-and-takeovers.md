@@ -36,8 +36,8 @@ and 59 were in low-power mode. In the later suspensions, a send already waited i
 
 - The latest message that the excluded device could read without a label was sent **8.7 s** after the exclusion was seen to be binding.
 - None was readable without a label after a suspension, a start or an outage that the device had reported. No group that holds sealed an unsynced draft.
-- After an immediate restart of both relays, three trials sealed on the old leases for 0.6 to 2.7 s. The likely cause is a listener from the previous trial, which
-  was cut silently and still counted as responsive. With exactly two connections, only the first send was sealed that way, in seven of seven trials.
+- After an immediate restart of both relays, four trials sealed on the old leases for 0.6 to 2.7 s. The likely cause is a listener from the previous trial, which
+  was cut silently and still counted as responsive. With exactly two connections, only the first send was sealed that way, in six of six trials. The cause was not confirmed: one trial with four connections behaved like those.
 
 The script dates an exclusion as binding when the call has returned and `pending_exclusions` is 0. That can be later than the truth, which makes the check lenient by at most the
 printed `binding_s`: usually under 2 s, and once 10 s.
