@@ -77,7 +77,8 @@ impl Transaction<'_> {
     /// Schedules the rotations that the lookups have made necessary, and releases invitations.
     pub fn finish_lookups(&mut self, outcomes: &LookupOutcomes) -> Result<(), Error> {
         for (&user, outcome) in outcomes {
-            if user == self.get_user_id()? {
+            // A device that is not linked yet also makes the lookups of its calls.
+            if self.get_author().is_some_and(|own| own.user == user) {
                 self.finish_own_lookup(*outcome)?;
             }
             let query = "SELECT topic FROM unchecked_grants WHERE user = ?";
