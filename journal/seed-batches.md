@@ -135,3 +135,13 @@ One stored scenario became late: `seed-2001004911`, with 2 of 16 seeds and by le
 Seed 110000596 fails `Convergence`, and was not shrunk. A copy of a removed user's device seals a message under its old key 48 s after the removal, and that user is added again and leaves. Three devices mark the message,
 as a user would expect, and the model expects no mark. The model was wrong. Shrunk to 16 steps, the leave lists no message of that device, and the model covered every epoch before the leaver's second admission, as it does for an admin who could not read those epochs.
 A leaver could read every epoch in which its devices had the right to write, so that exemption would only have hidden messages from the time of its removal. The protocol's text had the same omission. The scenario is a regression.
+
+## With leases, takeovers and single pushers
+
+The authors of those changes ran about 10,000 unused seeds on their own builds, from the offsets 120,000,000 to 126,000,000. None showed a leak or a loss. About fifteen were late, most of them on links of 30 kbit/s.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 3121000365 | A new device never got its link | It had been asked to add a member before it was linked. The end of that lookup failed with `NotLinked`, which counted as an error of the store, so every download was restarted. The fault was older, and new timings exposed it in 4 of 40 seeds. Fixed. |
+| 3130000031, 5122000178 | `GapIsRestored`, `BlockerHasExit` | The checkers ignored the independence of restorations ([simulator-exemptions.md](simulator-exemptions.md)). |
+| 3121000099, 5120000285 | `Convergence`, `BlockerHasExit` | Shrunk and not traced. Both also fail at `8ec59394`, and are in `open-violations`. |
