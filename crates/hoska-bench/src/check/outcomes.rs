@@ -122,7 +122,13 @@ impl Outcomes {
             let send = schedule.sends.get(message.send as usize);
             let Some(send) = send.filter(|send| send.device == device) else { continue };
             for &change in &schedule.get_group(send.group).changes {
+                // A removal binds its own device from the call on, although it may be sealed later.
+                let scheduled = schedule.get_change(change);
+                let is_bound = matches!(scheduled.kind, ChangeKind::Remove { .. })
+                    && scheduled.actor == device
+                    && scheduled.time <= send.time;
                 if let Some(event) = self.change_events.get(&(change, send.group))
+                    && !is_bound
                     && applied.contains(event) != (schedule.get_change(change).time <= send.time)
                 {
                     reordered.insert((message.send, change));
