@@ -16,4 +16,6 @@ events are still queued.
 With 1,000,000 held events, the listing query took 14 to 25 s, and a page of 8,192 took 0.1 to 0.5 s (three runs each, in Python's SQLite on an overloaded machine). So pages would bound the upload.
 They were not built: a comparison with a relay or LAN peer that has events of that epoch needs all its IDs at once, and would still block.
 
-**Tests.** `orphans_are_listed_in_bounded_steps_and_once_per_pass`, the expected failure `orphans_of_one_epoch_are_listed_in_bounded_steps`, and the script `device/imported_orphans_delay_live_messages`.
+**Later.** Uploads now read an epoch in pages, and keep no IDs; see [background shares](../background-shares.md). The comparison remains.
+
+**Tests.** `orphans_are_listed_in_bounded_steps_and_once_per_pass`, `orphans_of_one_epoch_are_listed_in_bounded_steps`, and the script `device/imported_orphans_delay_live_messages`.
