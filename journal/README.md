@@ -17,6 +17,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [addition-during-a-total-outage.md](addition-during-a-total-outage.md): Does a user who is added during a total outage miss keys?
 - [address-families.md](address-families.md): IPv4 and IPv6
 - [author-proofs.md](author-proofs.md): Author proofs on key and membership events
+- [background-shares.md](background-shares.md): Shares of the link and the writer for orphans
 - [backups.md](backups.md): Encrypted backups
 - [bad-wraps.md](bad-wraps.md): Bad wraps
 - [baseline.md](baseline.md): The baseline, and the first figure for every target
@@ -58,6 +59,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [idle-machine-timings.md](idle-machine-timings.md): Timings on idle machines
 - [independent-check.md](independent-check.md): An independent check of the promises
 - [independent-review.md](independent-review.md): Independent review
+- [independent-trial-of-leases-and-takeovers.md](independent-trial-of-leases-and-takeovers.md): An independent trial of leases and takeovers
 - [independent-trial-of-permits-and-quorums.md](independent-trial-of-permits-and-quorums.md): An independent trial of permits and quorums
 - [index-space.md](index-space.md): The space that the relay's index needs
 - [invitations-in-key-events.md](invitations-in-key-events.md): Invitations inside key events
@@ -66,6 +68,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [leases.md](leases.md): Leases instead of a round before each send
 - [link-bytes.md](link-bytes.md): Bytes per message under churn and in a partition
 - [live-commits.md](live-commits.md): Committing live messages
+- [membership-batches.md](membership-batches.md): Batches of membership changes
 - [membership-evaluation.md](membership-evaluation.md): Evaluating membership over a DAG
 - [membership-goals.md](membership-goals.md): Testing the goals of the membership rules
 - [membership-in-clients.md](membership-in-clients.md): Membership states in the clients
