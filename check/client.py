@@ -55,7 +55,15 @@ class Client:
         api = json.loads(api_file.read_text())
         self._address: str = urlsplit(api["url"]).netloc
         self._headers = {"Authorization": f"Bearer {api['token']}"}
+        self._api_file, self._token = api_file, api["token"]
         self._local = threading.local()
+
+    def _has_run_ended(self) -> bool:
+        """Return whether the device has stopped or restarted. Each run has its own token."""
+        try:
+            return bool(json.loads(self._api_file.read_text())["token"] != self._token)
+        except FileNotFoundError:
+            return True
 
     def _create_connection(self) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(self._address, timeout=REQUEST_TIMEOUT_S)
@@ -71,6 +79,9 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             raise UnreachableError(f"{method} {path} failed: {error!r}") from error
+        # A restarted device keeps its port, and rightly refuses the token of its previous run.
+        if response.status == 401 and self._has_run_ended():
+            raise UnreachableError(f"{method} {path} has reached a later run of the device")
         if response.status >= 300:
             raise ApiError(f"{method} {path}", response.status, content)
         return content

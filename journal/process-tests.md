@@ -58,3 +58,8 @@ No network does that to TCP. In a network namespace with one direction dropped, 
 unacknowledged segment, and heartbeats 0.5 s apart stopped after the first. The proxy now stops it after 0.3 s, as the simulator
 does. The scenario, its seed and the bound are unchanged. The first model amounts to four relays that ignore their input together,
 which Hoska does not tolerate.
+
+## A token of an earlier run
+
+One run of `check local`, at `b06c1550`, reported two responses with status 401, and no other violation. Since a device keeps its port, a request of the harness can reach the next run of a killed device,
+which has another token. The harness now counts such a request as unanswered, but only if `api.json` no longer has its token. That the two requests were such ones is inferred; the run did not record their tokens.
