@@ -76,3 +76,8 @@ round. It would have fetched the message at its next connection. It now compares
 - While branches are concurrent every sender makes a key: 8 to 16 in the small burst.
 - The worst run took 1.4 times the limit above. The late deliveries that I traced were joiners', who validate the whole history before they read a message.
 - The simulator calls `remove_member`, which is not batched, so only the engine's tests and the benchmark cover batched removals.
+
+## A removal whose user is promoted meanwhile
+
+A second review found that the guards for a stored removal applied only while its user was an ordinary member. After another admin's promotion, an addition cancelled the removal, and the user read the waiting drafts.
+A test reproduced that. The guards now apply to every stored removal that this admin can seal, and those that cannot share an event are sealed singly.

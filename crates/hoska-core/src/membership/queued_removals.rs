@@ -287,7 +287,14 @@ impl Transaction<'_> {
             return Ok(Vec::new());
         }
         let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
-        users.retain(|&user| can_remove_in_batch(&group, own_user, user));
+        // Another admin may have promoted or dropped the user since the call.
+        let is_granted = |user| {
+            group.get_current_view().find_member(user).is_some()
+                || group.find_dropped_user(user).is_some()
+        };
+        users.retain(|&user| {
+            is_granted(user) && group.is_admin(own_user) && group.can_remove(own_user, user)
+        });
         Ok(users)
     }
 
@@ -303,7 +310,15 @@ impl Transaction<'_> {
     /// Seals those removals. A call must do that before it reads who is a member.
     pub(crate) fn seal_batched_removals(&mut self, topic: Topic) -> Result<(), Error> {
         let users = self.list_batched_removals(topic)?;
-        users.chunks(MAX_BATCH_USER_COUNT).try_for_each(|it| self.run_removals(topic, it).map(drop))
+        if users.is_empty() {
+            return Ok(());
+        }
+        let (group, own_user) = (self.groups.get_joined_group(topic)?, self.get_user_id()?);
+        let (batchable, others): (Vec<_>, Vec<_>) =
+            users.into_iter().partition(|&user| can_remove_in_batch(&group, own_user, user));
+        drop(group);
+        let mut batches = batchable.chunks(MAX_BATCH_USER_COUNT).chain(others.chunks(1));
+        batches.try_for_each(|users| self.run_removals(topic, users).map(drop))
     }
 
     /// Makes the queued removals of `users` in one event. Returns false if that is refused.

@@ -168,6 +168,29 @@ fn addition_after_a_restart_gives_no_earlier_draft_to_a_user_with_a_batched_remo
 }
 
 #[test]
+fn concurrent_promotion_does_not_suspend_a_batched_removal() {
+    for is_rename in [false, true] {
+        let (mut alice, group, mut members) = start_admin();
+        alice.set_role(group, members[2].get_user_id(), Role::Admin).unwrap();
+        alice.finish_sync(group);
+        let [_, carol, dave, _] = &mut members;
+        dave.pull(&mut alice);
+        dave.set_role(group, carol.get_user_id(), Role::Admin).unwrap();
+        assert!(remove_members(&mut alice, group, &mut members[..2])[1]);
+        let [_, carol, dave, _] = &mut members;
+        alice.queue_draft(group, build_message("between"));
+        alice.receive(dave.export()).unwrap();
+        match is_rename {
+            true => alice.rename_group(group, "Secret").unwrap(),
+            false => alice.add_members(group, &[carol.get_contact()], Role::Admin).unwrap(),
+        }
+        carol.pull(&mut alice);
+        assert!(!has_text(carol, group, "between"));
+        assert_eq!(carol.get_group_summary(group).unwrap().name, "Water");
+    }
+}
+
+#[test]
 fn immediate_rename_and_addition_are_hidden_from_a_user_with_a_batched_removal() {
     for is_rename in [false, true] {
         let (mut alice, group, mut members) = start_admin();
