@@ -47,6 +47,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [duplicate-relays.md](duplicate-relays.md): Two processes with one relay's key
 - [end-of-a-hold.md](end-of-a-hold.md): The end of a hold, and restorations by excluded admins
 - [event-format.md](event-format.md): The event format
+- [failover-after-leases.md](failover-after-leases.md): Failover after leases and takeovers
 - [failover-after-replica-sets.md](failover-after-replica-sets.md): Failover with replica sets, before leases
 - [failover-timing.md](failover-timing.md): Detecting a failed edge
 - [final-history-check.md](final-history-check.md): Final history check
