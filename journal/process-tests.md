@@ -63,3 +63,12 @@ which Hoska does not tolerate.
 
 One run of `check local`, at `b06c1550`, reported two responses with status 401, and no other violation. Since a device keeps its port, a request of the harness can reach the next run of a killed device,
 which has another token. The harness now counts such a request as unanswered, but only if `api.json` no longer has its token. That the two requests were such ones is inferred; the run did not record their tokens.
+
+## Open after leases and `DeviceCore`
+
+**`device_on_a_disk_that_another_program_fills_…` hangs under load.** It failed one run of `.ci/run` on a busy machine. Run 48 or 56 at a time, it hung 3 times at `c9b8117f` and twice at `b06c1550`; 24 or 32 at a time, in none of 104.
+Two hung devices had 3.3 MiB free beside their reserve, had stored under a quarter of the 2 MiB file, and reported a full disk. My guess is that a busy device commits larger batches, of which one is refused,
+and that it then waits for more space than the rest needs. `8ec59394` was not tried. The test is unchanged.
+
+**`scale/short_connections_never_expire_orphans` fails,** in three of three runs and with `--control`, and passes at `8ec59394`. The orphans are still requested, but have not expired after nine imitated days.
+The script adds 30 minutes to the clock at a time, which the single suspension detector probably takes for a suspension. That was not shown.

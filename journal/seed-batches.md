@@ -144,4 +144,8 @@ The authors of those changes ran about 10,000 unused seeds on their own builds, 
 |---|---|---|
 | 3121000365 | A new device never got its link | It had been asked to add a member before it was linked. The end of that lookup failed with `NotLinked`, which counted as an error of the store, so every download was restarted. The fault was older, and new timings exposed it in 4 of 40 seeds. Fixed. |
 | 3130000031, 5122000178 | `GapIsRestored`, `BlockerHasExit` | The checkers ignored the independence of restorations ([simulator-exemptions.md](simulator-exemptions.md)). |
+| 5140000817 | `Convergence`, probably a missing mark | Shrunk and not traced. It also fails at `8ec59394`, and is in `open-violations`. |
 | 3121000099, 5120000285 | `Convergence`, `BlockerHasExit` | Shrunk and not traced. Both also fail at `8ec59394`, and are in `open-violations`. |
+
+**1,500 seeds of each of the six kinds,** from 140,000,000 on, ran on `04909c0c`. None showed a leak or a loss. 5140000817 is above. Five were late, and were not traced: 140000044 by 21.7 s, 3140000151 by 7.5 s, and
+2140000564, 2140001189 and 4140001093 by about 2 s.
