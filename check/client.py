@@ -51,19 +51,12 @@ def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
 class Client:
     """A client of one run of one device, with a persistent connection per thread."""
 
-    def __init__(self, api_file: Path) -> None:
+    def __init__(self, api_file: Path, process: "subprocess.Popen[bytes]") -> None:
         api = json.loads(api_file.read_text())
         self._address: str = urlsplit(api["url"]).netloc
         self._headers = {"Authorization": f"Bearer {api['token']}"}
-        self._api_file, self._token = api_file, api["token"]
+        self._process = process
         self._local = threading.local()
-
-    def _has_run_ended(self) -> bool:
-        """Return whether the device has stopped or restarted. Each run has its own token."""
-        try:
-            return bool(json.loads(self._api_file.read_text())["token"] != self._token)
-        except FileNotFoundError:
-            return True
 
     def _create_connection(self) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(self._address, timeout=REQUEST_TIMEOUT_S)
@@ -79,9 +72,9 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             raise UnreachableError(f"{method} {path} failed: {error!r}") from error
-        # A restarted device keeps its port, and rightly refuses the token of its previous run.
-        if response.status == 401 and self._has_run_ended():
-            raise UnreachableError(f"{method} {path} has reached a later run of the device")
+        # A later run, or one of a copy of the store, keeps the port and has another token.
+        if response.status == 401 and self._process.poll() is not None:
+            raise UnreachableError(f"{method} {path} has reached another process")
         if response.status >= 300:
             raise ApiError(f"{method} {path}", response.status, content)
         return content
@@ -146,7 +139,7 @@ def start_device(
     if not api_file.exists():
         process.kill()
         raise RuntimeError(f"the device in {data_directory} did not start; see {log_path}")
-    return process, Client(api_file)
+    return process, Client(api_file, process)
 
 
 @contextmanager

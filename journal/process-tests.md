@@ -62,7 +62,8 @@ which Hoska does not tolerate.
 ## A token of an earlier run
 
 One run of `check local`, at `b06c1550`, reported two responses with status 401, and no other violation. Since a device keeps its port, a request of the harness can reach the next run of a killed device,
-which has another token. The harness now counts such a request as unanswered, but only if `api.json` no longer has its token. That the two requests were such ones is inferred; the run did not record their tokens.
+which has another token. My first correction counted such a request as unanswered if `api.json` no longer had its token. The next run, at `f88e3f2e`, reported 43 such responses and no other violation. They came between a
+device's kill and its restart, while the harness ran a copy of the store to read it. That copy keeps the port too. A 401 now counts as unanswered only if the client's own process has ended.
 
 ## Open after leases and `DeviceCore`
 
