@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 PUBLIC_KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")
 MAX_RECORD_LENGTH = 16_384
 HANDSHAKE, APPLICATION_DATA, FINISHED = 22, 23, 20

@@ -18,7 +18,7 @@ use crate::shares::Requester;
 use crate::store::{Bucket, IdPage, Listing};
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/7";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/8";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.
