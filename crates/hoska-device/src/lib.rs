@@ -3,7 +3,9 @@
 //! [`Engine`] owns the store and performs every operation without touching the network.
 //! [`Device`] runs an engine on a thread and synchronizes it with relays and other devices.
 
+pub mod executor;
 mod runtime;
+pub mod setup;
 pub mod transfer;
 
 /// What a driver other than [`Device`] needs: the state machine, and the traits of its platform.
@@ -13,6 +15,7 @@ pub mod driver {
     pub use hoska_core::{
         Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
     };
+    #[cfg(not(target_family = "wasm"))]
     pub use hoska_unix::UnixPlatform;
 
     pub use crate::runtime::RelaySockets;
@@ -25,7 +28,7 @@ pub mod model {
 }
 
 pub use hoska_base::{Error, ErrorCategory};
-pub use hoska_core::backup::BackupSecret;
+pub use hoska_core::backup::{BACKUP_FILE_NAME, BackupSecret};
 pub use hoska_core::{
     Admission, DeletionCursor, Engine, Environment, ExportCursor, Limits, STORE_FORMAT_VERSION,
     StagedStore, UsageScan,
@@ -33,7 +36,8 @@ pub use hoska_core::{
 pub use hoska_group::UserLog;
 pub use hoska_input::text;
 pub use hoska_sync as sync;
+#[cfg(not(target_family = "wasm"))]
+pub use runtime::TcpConnector;
 pub use runtime::{
-    ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream, TcpConnector,
-    look_up_recovered_user,
+    BackupReader, ConnectFuture, Connector, Device, DeviceOptions, LanOptions, StartError, Stream,
 };

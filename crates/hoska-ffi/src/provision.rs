@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use hoska_device::model::UserId;
+use hoska_device::setup::{NewDevice, SetupMode};
 use hoska_device::text::is_blank;
-use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
+use hoska_device::{Engine, Environment, StagedStore};
 use hoska_wire::Network;
 
 use crate::error::HoskaError;
@@ -49,17 +50,9 @@ fn recover_user(
 ) -> Result<(), HoskaError> {
     check_name(name)?;
     let (network, store) = (parse_network(network)?, StagedStore::create(Path::new(directory))?);
-    let known_log = look_up_recovered_user::<HoskaError>(&store, network.clone(), recovery_key)?;
-    let engine = Engine::recover_checked_user(
-        store.path(),
-        network,
-        name,
-        recovery_key,
-        previous_contact.as_deref(),
-        known_log.as_ref(),
-        Environment::default(),
-    )?;
-    Ok(store.commit(engine)?)
+    let (name, recovery_key) = (name.to_owned(), recovery_key.to_owned());
+    let mode = SetupMode::Recovery { network, name, recovery_key, previous_contact };
+    Ok(NewDevice::stage_natively(store, mode, None)?.commit()?)
 }
 
 /// Gives the closed store in `directory` the credential and the relays of a new network file.

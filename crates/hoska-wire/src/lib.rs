@@ -22,6 +22,12 @@ mod receipt;
 pub mod reconcile;
 pub mod signature;
 
+/// AWS-LC, or *ring* in a browser, where AWS-LC does not build. Use only what both have.
+#[cfg(not(target_family = "wasm"))]
+pub use aws_lc_rs as crypto_backend;
+#[cfg(target_family = "wasm")]
+pub use ring as crypto_backend;
+
 pub use digest::{Digest, Fingerprint};
 pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};
 pub use envelope::{Class, Envelope, EnvelopeError, Epoch, Header, KeySeal, Seal, Wrap};

@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use rand::CryptoRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
+use crate::crypto_backend::signature::{Ed25519KeyPair, KeyPair};
 use crate::{define_id, id};
 
 define_id!(

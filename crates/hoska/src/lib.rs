@@ -10,11 +10,10 @@ pub mod api;
 pub mod arguments;
 pub mod client;
 pub mod endpoint;
-mod error;
 pub mod poll;
 pub mod process;
 pub mod server;
 pub mod verify;
 mod web;
 
-pub use error::{Error, ErrorBody, ErrorCode};
+pub use hoska_api::{Error, ErrorBody, ErrorCode};

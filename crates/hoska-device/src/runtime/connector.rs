@@ -23,9 +23,11 @@ pub trait Connector: Send + Sync {
 }
 
 /// Opens plain TCP connections, over whichever of IPv6 and IPv4 works first.
+#[cfg(not(target_family = "wasm"))]
 #[derive(Clone, Copy, Debug)]
 pub struct TcpConnector;
 
+#[cfg(not(target_family = "wasm"))]
 impl Connector for TcpConnector {
     fn connect(&self, address: &str) -> ConnectFuture {
         let address = address.to_owned();

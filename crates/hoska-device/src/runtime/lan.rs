@@ -11,10 +11,10 @@ use hoska_wire::signature::SigningKey;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
-use super::StartError;
 use super::connector::Connector;
 use super::discovery::Discovery;
 use super::sockets::{SecureStream, SocketEvent, Sockets};
+use super::{LanOptions, StartError};
 use hoska_core::{DeviceCore, Input, Remote};
 use hoska_sync::lan::{LAN_PROTOCOL, PeerIdentity};
 
@@ -22,19 +22,6 @@ use hoska_sync::lan::{LAN_PROTOCOL, PeerIdentity};
 const BINDING_LABEL: &[u8] = b"EXPORTER-hoska v1 lan binding";
 /// The delay after a failed `accept`, such as when no file descriptor is left.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// Direct synchronization with other devices. It is off by default, because it shows anyone with a
-/// credential on the network that this device is there; see `docs/sync.md`.
-#[derive(Clone, Debug, Default)]
-pub struct LanOptions {
-    /// Accepts devices on this address. Port 0 selects a free port.
-    pub listen_address: Option<SocketAddr>,
-    /// Keeps a connection to the device at each of these addresses, which have the form `host:port`.
-    pub peer_addresses: Vec<String>,
-    /// Announces this device and finds others with mDNS. Without a `listen_address`, it listens on
-    /// a free port of every IPv4 interface.
-    pub discover: bool,
-}
 
 pub(super) struct Lan {
     pub listen_address: Option<SocketAddr>,

@@ -1,12 +1,17 @@
 //! Runs a [`DeviceCore`](hoska_core::DeviceCore) on one thread with real sockets.
 
 mod backup;
+#[cfg(not(target_family = "wasm"))]
+mod backup_file;
 mod connector;
+#[cfg(not(target_family = "wasm"))]
 mod discovery;
+#[cfg_attr(target_family = "wasm", path = "lan_unavailable.rs")]
 mod lan;
+mod linking;
 mod progress;
-mod recovery;
 mod relay_sockets;
+#[cfg_attr(target_family = "wasm", expect(dead_code, reason = "a browser has no LAN"))]
 mod sockets;
 mod storage;
 mod sync_check;
@@ -14,15 +19,14 @@ mod writer;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::backup::write_backup;
-pub use self::connector::{ConnectFuture, Connector, Stream, TcpConnector};
-pub use self::lan::LanOptions;
-pub use self::recovery::look_up_recovered_user;
+pub use self::backup::BackupReader;
+#[cfg(not(target_family = "wasm"))]
+pub use self::connector::TcpConnector;
+pub use self::connector::{ConnectFuture, Connector, Stream};
 pub use self::relay_sockets::RelaySockets;
 use self::sync_check::{GRANT_SYNC_TIMEOUT, SYNC_TIMEOUT};
 use self::writer::{Request, Writer};
@@ -50,15 +54,31 @@ pub struct DeviceOptions {
     pub lan: LanOptions,
 }
 
+impl DeviceOptions {
+    /// Connects to relays through `connector`, and to no other device.
+    pub fn new(connector: Arc<dyn Connector>) -> Self {
+        Self { offline: false, low_power: false, connector, lan: LanOptions::default() }
+    }
+}
+
+#[cfg(not(target_family = "wasm"))]
 impl Default for DeviceOptions {
     fn default() -> Self {
-        Self {
-            offline: false,
-            low_power: false,
-            connector: Arc::new(TcpConnector),
-            lan: LanOptions::default(),
-        }
+        Self::new(Arc::new(TcpConnector))
     }
+}
+
+/// Direct synchronization with other devices. It is off by default, because it shows anyone with a
+/// credential on the network that this device is there; see `docs/sync.md`.
+#[derive(Clone, Debug, Default)]
+pub struct LanOptions {
+    /// Accepts devices on this address. Port 0 selects a free port.
+    pub listen_address: Option<SocketAddr>,
+    /// Keeps a connection to the device at each of these addresses, which have the form `host:port`.
+    pub peer_addresses: Vec<String>,
+    /// Announces this device and finds others with mDNS. Without a `listen_address`, it listens on
+    /// a free port of every IPv4 interface.
+    pub discover: bool,
 }
 
 /// A device that could not start.
@@ -277,35 +297,6 @@ impl Device {
         group_ids.sort_unstable();
         group_ids.dedup();
         Ok(group_ids)
-    }
-
-    /// Writes the store as it is now into `directory`, encrypted to `passphrase` or else to the
-    /// user's recovery key, for [`Engine::restore_backup`]. Deliveries and other calls continue.
-    /// Unlike the other methods, this one needs a tokio runtime.
-    pub async fn create_backup(
-        &self,
-        directory: PathBuf,
-        passphrase: Option<String>,
-    ) -> Result<(), Error> {
-        let start = |engine: &mut Engine| {
-            Ok((engine.select_backup_recipient(passphrase)?, engine.take_snapshot()?))
-        };
-        let (recipient, snapshot) = self.call(start).await?;
-        let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
-        let task = tokio::task::spawn_blocking(move || {
-            // The user would otherwise replace a good backup with one that does not restore.
-            let damaged_ids = snapshot.check_integrity()?;
-            if let Some(&id) = damaged_ids.first() {
-                runtime
-                    .block_on(device.call(move |engine| engine.request_damaged(&damaged_ids)))?;
-                return Err(Error::DamagedEvent(id));
-            }
-            write_backup(&recipient, &directory, |offset| {
-                let snapshot = snapshot.clone();
-                runtime.block_on(device.call(move |engine| engine.read_snapshot(&snapshot, offset)))
-            })
-        });
-        task.await.map_err(|_| Error::Stopped)?
     }
 
     /// Watches the sequence of the last durable feed entry. The channel closes at shutdown.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, BytesMut};
-use hoska_net::{tcp, tls};
+use hoska_net::tls;
 use hoska_wire::RelayEntry;
 use hoska_wire::signature::SigningKey;
 use tokio::io::{AsyncBufRead, AsyncWrite};
@@ -180,10 +180,12 @@ fn poll_socket(
     {
         let stream = ProgressStream::new_corked(stream);
         let handshake = connector.connect(tls::get_server_name(), stream);
+        #[cfg_attr(target_family = "wasm", expect(unused_variables))]
         let address = std::mem::take(address);
         *socket = Socket::Connecting(Box::pin(async move {
             let stream = handshake.await?;
-            tcp::record_handshake(&address);
+            #[cfg(not(target_family = "wasm"))]
+            hoska_net::tcp::record_handshake(&address);
             Ok(stream.into())
         }));
         handle_event(SocketEvent::Bytes(&[]));

@@ -1,9 +1,10 @@
 //! Delays the calls that seal events until their groups are synced.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::Device;
+use crate::executor::Instant;
 use hoska_base::Error;
 use hoska_core::Engine;
 use hoska_sync::Precondition;

@@ -1,17 +1,16 @@
 //! The writer thread: drives a [`DeviceCore`] with a command queue, sockets and a timer.
 
 use std::future::poll_fn;
-use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
-use tokio::time::Sleep;
 
 use super::lan::Lan;
 use super::sockets::{SocketEvent, Sockets};
 use super::{Device, DeviceOptions, StartError};
+use crate::executor::{self, Instant, Sleep};
 use hoska_base::Error;
 use hoska_base::model::Sequence;
 use hoska_core::{Command, CoreOptions, DeviceCore, Engine, Input, Output, Remote};
@@ -48,6 +47,7 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Starts the thread and waits until it has created its runtime and its listener.
+    #[cfg(not(target_family = "wasm"))]
     pub fn spawn(engine: Engine, options: DeviceOptions) -> Result<Device, StartError> {
         let (result_sender, result_receiver) = std::sync::mpsc::sync_channel(1);
         let run_thread = move || {
@@ -61,17 +61,22 @@ impl Writer {
                 Ok((runtime, writer, device)) => {
                     drop(result_sender.send(Ok(device)));
                     // The budgets of the core replace tokio's, which would truncate batches.
-                    let run = tokio::task::coop::unconstrained(writer.run());
-                    if let Err(error) = runtime.block_on(run) {
-                        tracing::error!(%error, "the device has stopped, because a commit failed");
-                    }
+                    runtime.block_on(tokio::task::coop::unconstrained(writer.run()));
                 }
                 Err(error) => drop(result_sender.send(Err(error))),
             }
         };
         let builder = std::thread::Builder::new().name("hoska-writer".to_owned());
         builder.spawn(run_thread).map_err(StartError::Thread)?;
-        result_receiver.recv().map_err(|error| StartError::Thread(io::Error::other(error)))?
+        result_receiver.recv().map_err(|error| StartError::Thread(std::io::Error::other(error)))?
+    }
+
+    /// Starts a task of the worker's event loop.
+    #[cfg(target_family = "wasm")]
+    pub fn spawn(engine: Engine, options: DeviceOptions) -> Result<Device, StartError> {
+        let (writer, device) = Self::new(engine, options)?;
+        wasm_bindgen_futures::spawn_local(writer.run());
+        Ok(device)
     }
 
     fn new(engine: Engine, options: DeviceOptions) -> Result<(Self, Device), StartError> {
@@ -102,8 +107,14 @@ impl Writer {
         Ok((writer, device))
     }
 
-    async fn run(mut self) -> Result<(), Error> {
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+    async fn run(mut self) {
+        if let Err(error) = self.run_loop().await {
+            tracing::error!(%error, "the device has stopped, because a commit failed");
+        }
+    }
+
+    async fn run_loop(&mut self) -> Result<(), Error> {
+        let mut timer = pin!(executor::sleep(Duration::ZERO));
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let context = &mut Context::from_waker(&waker);
         let mut request = Poll::Pending;
@@ -117,7 +128,7 @@ impl Writer {
             self.publish_connectivity();
             let is_due = self.set_timer(context, timer.as_mut());
             request = if has_more_input || is_due || queue_state == QueueState::Interrupted {
-                tokio::task::yield_now().await;
+                executor::yield_now().await;
                 Poll::Pending
             } else {
                 wait_for_wake_up(&mut self.commands).await
@@ -160,7 +171,7 @@ impl Writer {
                 (Output::ReadInput(remote), _) => {
                     // The runtime notices what has arrived during a commit only at a yield.
                     if std::mem::take(&mut has_committed) {
-                        tokio::task::yield_now().await;
+                        executor::yield_now().await;
                     }
                     has_more_input |= self.read_input(context, remote);
                 }
@@ -208,7 +219,7 @@ impl Writer {
         let deadlines = [timeout.map(|timeout| Instant::now() + timeout), accept_retry_time];
         let Some(deadline) = deadlines.into_iter().flatten().min() else { return false };
         // `reset` to a later time would leave the old wake-up in place, one per heartbeat.
-        timer.set(tokio::time::sleep_until(deadline.into()));
+        timer.set(executor::sleep_until(deadline));
         // The timer rounds up to the next millisecond.
         timer.poll(context).is_ready() || timeout == Some(Duration::ZERO)
     }

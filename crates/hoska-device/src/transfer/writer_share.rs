@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hoska_base::model::{ImportCounts, Sequence};
 use hoska_base::{Error, ErrorCategory};
 use hoska_wire::{Envelope, Topic};
 
 use crate::Device;
+use crate::executor::Instant;
 
 /// A commit of this many events takes a few milliseconds, and does not change the store's journal mode.
 const LIVE_SLICE_COUNT: usize = 256;

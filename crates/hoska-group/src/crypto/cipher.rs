@@ -1,6 +1,6 @@
 //! Sign, then encrypt: the construction that every event body uses.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use hoska_wire::crypto_backend::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
 use hoska_wire::{Envelope, EnvelopeError, Header};
 use zeroize::{Zeroize, Zeroizing};

@@ -29,7 +29,7 @@ macro_rules! define_key {
 
         impl PartialEq for $name {
             fn eq(&self, other: &Self) -> bool {
-                aws_lc_rs::constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+                subtle::ConstantTimeEq::ct_eq(&self.0[..], &other.0[..]).into()
             }
         }
 

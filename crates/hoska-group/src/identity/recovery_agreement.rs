@@ -4,8 +4,8 @@
 //! recipients also use. "On using the same key pair for Ed25519 and an X25519 based KEM"
 //! (Thormarker, 2021) proves it secure.
 
-use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use hoska_wire::crypto_backend::digest::{SHA512, digest};
 use zeroize::Zeroizing;
 
 use super::{RecoveryKey, UserLog};

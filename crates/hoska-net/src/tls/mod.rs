@@ -4,13 +4,13 @@
 //! client pins the relay's key from the directory. The server accepts any client that proves
 //! possession of a key, and decides afterwards what that key may do.
 
+#[cfg_attr(target_family = "wasm", path = "browser_provider.rs")]
 mod provider;
 
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -21,7 +21,7 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
-use self::provider::PROVIDER;
+use self::provider::{PROVIDER, backend};
 use hoska_wire::directory::RelayId;
 use hoska_wire::signature::{PublicKey, SigningKey};
 
@@ -95,7 +95,7 @@ pub fn get_peer_key(connection: &CommonState) -> Option<PublicKey> {
 
 fn to_certified_key(key: &SigningKey) -> Arc<CertifiedKey> {
     let encoding = Zeroizing::new([SEED_PREFIX, key.seed()].concat());
-    let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&encoding[..]))
+    let signer = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&encoding[..]))
         .expect("any 32 bytes are a seed");
     let public_key = [PUBLIC_KEY_PREFIX, &key.public_key().0].concat();
     Arc::new(CertifiedKey::new(vec![public_key.into()], signer))

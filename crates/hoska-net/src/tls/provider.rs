@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 use aws_lc_rs::agreement::{self, PrivateKey, PublicKey, UnparsedPublicKey, X25519};
 use rand::TryRng;
 use rand::rngs::SysRng;
+pub(super) use rustls::crypto::aws_lc_rs as backend;
 use rustls::crypto::{
     ActiveKeyExchange, CryptoProvider, GetRandomFailed, SecureRandom, SharedSecret,
     SupportedKxGroup,
@@ -22,7 +23,7 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         // protect events that are already encrypted end to end.
         kx_groups: vec![&X25519Group],
         secure_random: &SystemRandom,
-        ..rustls::crypto::aws_lc_rs::default_provider()
+        ..backend::default_provider()
     })
 });
 

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use clap::{ArgGroup, Args};
 use hoska::Error;
 use hoska::arguments::parse_name;
+use hoska_device::StagedStore;
 use hoska_device::model::{Identity, UserId};
-use hoska_device::{Engine, Environment, StagedStore, look_up_recovered_user};
+use hoska_device::setup::{NewDevice, SetupMode};
 use serde::Serialize;
 use serde_json::json;
 
@@ -71,47 +72,27 @@ impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let network = read_network_file(&self.network)?;
         let store = StagedStore::create(&self.data_directory.path)?;
-        let (directory, environment) = (store.path(), Environment::default());
-        let (mut engine, recovery_key) = match &self.name {
-            Some(name) if self.recover => {
-                let recovery_key = read_recovery_key(output)?;
-                let contact = self.previous_contact.as_deref();
-                let known_log =
-                    look_up_recovered_user::<Error>(&store, network.clone(), &recovery_key)?;
-                let engine = Engine::recover_checked_user(
-                    directory,
-                    network,
-                    name,
-                    &recovery_key,
-                    contact,
-                    known_log.as_ref(),
-                    environment,
-                )?;
-                (engine, None)
-            }
-            Some(name) => {
-                let (engine, recovery_key) =
-                    Engine::create_user(directory, network, name, environment)?;
-                (engine, Some(recovery_key))
-            }
-            None => match self.user {
-                Some(user) => {
-                    (Engine::create_unlinked_for_user(directory, network, user, environment)?, None)
-                }
-                None => (Engine::create_unlinked(directory, network, environment)?, None),
+        let mode = match self.name {
+            Some(name) if self.recover => SetupMode::Recovery {
+                network,
+                name,
+                recovery_key: read_recovery_key(output)?,
+                previous_contact: self.previous_contact,
             },
+            Some(name) => SetupMode::NewUser { network, name },
+            None => SetupMode::Link { network, user_id: self.user },
         };
-        let identity = engine.get_identity()?;
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-        engine
-            .rename_device(identity.device_id, &self.device_name.unwrap_or_else(get_host_name))?;
+        let device_name = self.device_name.unwrap_or_else(get_host_name);
+        let device = NewDevice::stage_natively(store, mode, Some(&device_name))?;
+        let (identity, recovery_key) = (device.identity.clone(), device.recovery_key.clone());
         let mut lines = format_identity(&identity);
         lines.extend(recovery_key.iter().map(|key| format!("Recovery key: {key}")));
         let text = output.format(&NewIdentity { identity, recovery_key }, lines)?;
         write_checked(&text).map_err(|error| {
             Error::from(error).add_context("no device was created: cannot write standard output")
         })?;
-        store.commit(engine)?;
+        device.commit()?;
         output.print_note(if self.link {
             "Run `hoska devices link` with the link request on another device of the user."
         } else if self.recover {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
-use axum::response::{IntoResponse, NoContent};
+use axum::response::IntoResponse;
 use futures_util::stream;
 use hoska_device::Device;
 use hoska_device::transfer::{Exporter, ImportReport, Importer};
@@ -46,10 +46,11 @@ pub struct BackupRequest {
 }
 
 pub(super) fn build_routes() -> Routes {
-    Routes::new()
-        .routes(routes!(export_events))
-        .routes(routes!(import_events))
-        .routes(routes!(create_backup))
+    let routes = Routes::new().routes(routes!(export_events)).routes(routes!(import_events));
+    // A browser has no directories, so the app downloads its backups.
+    #[cfg(not(target_family = "wasm"))]
+    let routes = routes.routes(routes!(create_backup));
+    routes
 }
 
 /// Seals queued drafts, then streams one `{"id", "envelope"}` line per stored event.
@@ -103,6 +104,7 @@ async fn import_events(
 }
 
 /// Writes an encrypted copy of the store into a directory of the device's machine.
+#[cfg(not(target_family = "wasm"))]
 #[utoipa::path(
     post,
     path = "/v1/backup",
@@ -112,12 +114,12 @@ async fn import_events(
 async fn create_backup(
     State(device): State<Device>,
     JsonBody(BackupRequest { directory, passphrase }): JsonBody<BackupRequest>,
-) -> Result<NoContent, Error> {
+) -> Result<axum::response::NoContent, Error> {
     // The caller does not know the working directory of the device process.
     if directory.is_relative() {
         let message = format!("directory is {directory:?}; expected an absolute path");
         return Err(Error::invalid_argument(message));
     }
     device.create_backup(directory, passphrase).await?;
-    Ok(NoContent)
+    Ok(axum::response::NoContent)
 }

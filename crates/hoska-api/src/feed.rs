@@ -1,13 +1,15 @@
 //! The durable feed, as pages and as server-sent events.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
-use axum::response::sse::{Event, KeepAlive};
+use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response, Sse};
-use futures_util::{Stream, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use hoska_device::model::{Change, EventKind, FeedEntry, Message, Sequence};
-use hoska_device::{Device, Engine};
+use hoska_device::{Device, Engine, executor};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -23,6 +25,7 @@ pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
 const STREAM_PAGE_LENGTH: usize = 512;
 /// A page ends early at this much text, which bounds its memory.
 const MAX_PAGE_TEXT_LENGTH: usize = 4 << 20;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Consecutive entries of the feed.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -82,7 +85,7 @@ async fn read_feed(
             follow_feed(device, after, messages).map_err(axum::Error::new).and_then(async |item| {
                 Event::default().id(item.entry.sequence.to_string()).json_data(item)
             });
-        return Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response());
+        return Ok(Sse::new(insert_keep_alives(events)).into_response());
     }
     let entries = device
         .call(move |engine| read_items(engine, after, limit.get_page_length(), messages))
@@ -115,6 +118,16 @@ fn read_items(
         }
     }
     Ok(items)
+}
+
+/// Adds a comment to an idle stream. axum's own `KeepAlive` needs tokio's timers.
+fn insert_keep_alives<E>(
+    events: impl Stream<Item = Result<Event, E>>,
+) -> impl Stream<Item = Result<Event, E>> {
+    stream::unfold(Box::pin(events), |mut events| async move {
+        let event = executor::timeout(KEEP_ALIVE_INTERVAL, events.next()).await;
+        Some((event.unwrap_or(Some(Ok(Event::DEFAULT_KEEP_ALIVE)))?, events))
+    })
 }
 
 fn accepts_event_stream(headers: &HeaderMap) -> bool {

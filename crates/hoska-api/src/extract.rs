@@ -8,6 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
+use hoska_device::executor;
 use hoska_device::model::MAX_PAGE_LENGTH;
 use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -119,7 +120,7 @@ impl BodyReader {
     }
 
     async fn read_chunk_in_time(&mut self) -> Result<Option<Bytes>, Error> {
-        tokio::time::timeout(CHUNK_TIMEOUT, self.read_chunk()).await.map_err(|_| {
+        executor::timeout(CHUNK_TIMEOUT, self.read_chunk()).await.ok_or_else(|| {
             Error::invalid_argument(format!("request body has stalled for {CHUNK_TIMEOUT:?}"))
         })?
     }
@@ -147,7 +148,7 @@ impl BodyReader {
                 bytes.extend_from_slice(&chunk);
             }
         }
-        tokio::spawn(self.discard_remainder());
+        drop(executor::spawn(self.discard_remainder()));
         let message = format!("request body exceeds the limit of {max_size} bytes");
         Err(Error::new(ErrorCode::BodyTooLarge, message))
     }
@@ -156,7 +157,7 @@ impl BodyReader {
     /// read, so closing the connection would show them a broken pipe instead of the error.
     pub async fn discard_remainder(mut self) {
         let discard = async { while let Some(Ok(_)) = self.0.next().await {} };
-        let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard).await;
+        executor::timeout(DISCARD_TIMEOUT, discard).await;
     }
 }
 

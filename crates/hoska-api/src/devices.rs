@@ -5,14 +5,14 @@ use axum::extract::State;
 use axum::response::NoContent;
 use hoska_device::model::{DeviceId, Identity, LinkedDevice};
 use hoska_device::sync::Connectivity;
-use hoska_device::{Device, Engine};
+use hoska_device::{Device, Engine, executor};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::{JsonBody, Limit, Path};
-use crate::{Error, ErrorCode};
+use crate::Error;
 
 /// The devices of a user.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -147,7 +147,7 @@ async fn reset_devices(
 async fn run_detached(
     exclusion: impl Future<Output = Result<(), hoska_device::Error>> + Send + 'static,
 ) -> Result<NoContent, Error> {
-    tokio::spawn(exclusion).await.map_err(|error| Error::new(ErrorCode::Internal, error))??;
+    executor::spawn(exclusion).await??;
     Ok(NoContent)
 }
 

@@ -1,8 +1,9 @@
 //! Runs the parsers that would delay every other request of the single-threaded runtime.
 
+use hoska_device::executor;
 use tokio::sync::Semaphore;
 
-use crate::{Error, ErrorCode};
+use crate::Error;
 
 /// Concurrent requests must not multiply the working memory of a parser.
 static PERMITS: Semaphore = Semaphore::const_new(1);
@@ -20,9 +21,9 @@ pub(super) async fn run_with_permit<T: Send + 'static>(
 ) -> Result<T, Error> {
     // The task owns the permit, because it continues after its client has disconnected.
     let permit = permits.acquire().await;
-    let task = tokio::task::spawn_blocking(move || {
+    let task = executor::run_blocking(move || {
         let _permit = permit;
         parse()
     });
-    task.await.map_err(|error| Error::new(ErrorCode::Internal, error))
+    Ok(task.await?)
 }

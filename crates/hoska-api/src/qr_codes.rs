@@ -181,7 +181,7 @@ mod tests {
     async fn decoding_does_not_wait_for_the_permit_of_the_other_parsers() {
         let (started, start) = tokio::sync::oneshot::channel();
         let (release, released) = std::sync::mpsc::channel::<()>();
-        let parser = tokio::spawn(crate::api::blocking::run_blocking(move || {
+        let parser = tokio::spawn(crate::blocking::run_blocking(move || {
             started.send(()).unwrap();
             released.recv_timeout(std::time::Duration::from_secs(60)).is_ok()
         }));

@@ -6,10 +6,6 @@ use std::path::Path;
 
 use hoska_device::ErrorCategory;
 use hoska_device::text::describe_error;
-use hoska_relay::ServeError;
-use hoska_relay::admin::AdminError;
-use hoska_relay::files::FileError;
-use hoska_relay::provision::ProvisionError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -120,43 +116,5 @@ impl From<hoska_device::Error> for Error {
 impl From<hoska_device::StartError> for Error {
     fn from(error: hoska_device::StartError) -> Self {
         Self::new(ErrorCode::Internal, error)
-    }
-}
-
-impl From<FileError> for Error {
-    fn from(error: FileError) -> Self {
-        let code = match &error {
-            FileError::Io { source, .. } => source.kind().into(),
-            FileError::Invalid { .. } => ErrorCode::InvalidArgument,
-        };
-        Self::new(code, error)
-    }
-}
-
-impl From<ProvisionError> for Error {
-    fn from(error: ProvisionError) -> Self {
-        match error {
-            ProvisionError::File(error) => error.into(),
-            ProvisionError::AlreadyExists(_) => Self::new(ErrorCode::Conflict, error),
-            ProvisionError::UnknownRelay(_) => Self::new(ErrorCode::NotFound, error),
-            _ => Self::invalid_argument(error),
-        }
-    }
-}
-
-impl From<ServeError> for Error {
-    fn from(error: ServeError) -> Self {
-        match error {
-            ServeError::File(error) => error.into(),
-            ServeError::NotInDirectory(_) => Self::invalid_argument(error),
-            ServeError::Listen { ref source, .. } => Self::new(source.kind().into(), error),
-            _ => Self::new(ErrorCode::Internal, error),
-        }
-    }
-}
-
-impl From<AdminError> for Error {
-    fn from(error: AdminError) -> Self {
-        Self::new(ErrorCode::Unavailable, error)
     }
 }
