@@ -17,7 +17,7 @@ use crate::resolver::MAX_HOST_COUNT;
 pub use crate::resolver::resolve_address;
 
 /// The Connection Attempt Delay of RFC 8305, section 5.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 static FAMILY_HISTORY: LazyLock<Mutex<FamilyHistory>> =
     LazyLock::new(|| Mutex::new(FamilyHistory::new()));

@@ -1,6 +1,6 @@
 //! The configuration file of a relay. `docs/operations.md` lists the fields and their defaults.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
@@ -36,6 +36,35 @@ pub struct RelayConfig {
     /// Quotas and tuning.
     #[serde(default)]
     pub limits: Limits,
+    /// What `wss` needs. Every socket accepts a plain WebSocket without it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub websocket: WebSocketConfig,
+}
+
+/// How a relay accepts WebSockets from the internet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WebSocketConfig {
+    /// A second socket, usually on port 443.
+    pub listen_address: Option<SocketAddr>,
+    /// The reverse proxies whose `X-Forwarded-For` is believed, besides those on loopback.
+    pub trusted_proxies: Vec<IpAddr>,
+    /// Lets the relay terminate HTTPS itself.
+    pub certificate: Option<CertificateFiles>,
+}
+
+/// PEM files, which the relay reloads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    /// The certificate, followed by its intermediates.
+    pub chain_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Quotas and tuning.
@@ -86,7 +115,12 @@ impl RelayConfig {
         files::check_version(path, format_version, FORMAT_VERSION)?;
         let mut config: Self = parse_toml(path, &text)?;
         let base = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.key_file, &mut config.directory_file, &mut config.data_dir] {
+        let mut paths =
+            vec![&mut config.key_file, &mut config.directory_file, &mut config.data_dir];
+        if let Some(CertificateFiles { chain_file, key_file }) = &mut config.websocket.certificate {
+            paths.extend([chain_file, key_file]);
+        }
+        for path in paths {
             *path = base.join(&*path);
         }
         Ok(config)

@@ -76,6 +76,8 @@ define_metrics! {
     takeovers: Counter = Counter::default(),
     /// TLS handshakes begun for incoming connections.
     handshakes: Counter = Counter::default(),
+    /// Device connections that were established inside a WebSocket.
+    websocket_handshakes: Counter = Counter::default(),
     /// Connections that were closed because too many handshakes were in progress.
     shed_connections: Counter = Counter::default(),
     /// Group commits, each with one fsync.

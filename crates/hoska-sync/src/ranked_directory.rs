@@ -55,6 +55,7 @@ mod tests {
             address: String::new(),
             zone: (index % 3).to_string(),
             is_draining: index % 7 == 2,
+            websocket_url: None,
         };
         let relays = (0..72).map(build_entry).collect();
         let directory = RankedDirectory::new(Directory { relays, ..Directory::default() });

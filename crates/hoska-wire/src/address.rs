@@ -28,9 +28,43 @@ pub fn check_address(address: &str) -> Result<u16, AddressError> {
     }
 }
 
+/// Returns the `HOST:PORT` of a `ws` or `wss` URL, and whether it uses TLS.
+pub fn parse_websocket_url(url: &str) -> Result<(String, bool), AddressError> {
+    let build_error = |reason| AddressError { address: url.to_owned(), reason };
+    let (remainder, is_secure, default_port) = match url.split_once("://") {
+        Some(("ws", remainder)) => (remainder, false, 80),
+        Some(("wss", remainder)) => (remainder, true, 443),
+        _ => return Err(build_error("expected a URL that starts with wss:// or ws://")),
+    };
+    let (authority, path) = remainder.split_once('/').unwrap_or((remainder, ""));
+    if !path.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._~/%?=&".contains(&byte)) {
+        return Err(build_error("expected a percent-encoded path"));
+    }
+    let address = match authority.contains(':') && !authority.ends_with(']') {
+        true => authority.to_owned(),
+        false => format!("{authority}:{default_port}"),
+    };
+    check_address(&address).map_err(|error| build_error(error.reason))?;
+    Ok((address, is_secure))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn websocket_url_has_a_default_port() {
+        for (url, address, is_secure) in [
+            ("wss://a.example", "a.example:443", true),
+            ("wss://[2001:db8::1]/hoska?relay=1", "[2001:db8::1]:443", true),
+            ("ws://127.0.0.1:7400/", "127.0.0.1:7400", false),
+        ] {
+            assert_eq!(parse_websocket_url(url), Ok((address.to_owned(), is_secure)));
+        }
+        for url in ["https://a", "wss://", "wss://user@a", "wss://a:0", "wss://a/b\r\nc"] {
+            assert!(parse_websocket_url(url).is_err(), "{url}");
+        }
+    }
 
     #[test]
     fn only_connectable_addresses_are_accepted() {

@@ -10,8 +10,8 @@ use crate::codec;
 use crate::frame::RelayPrefix;
 use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
 
-/// Format 2 adds the last of these. A directory without a history has format 1.
-const FIELDS: [&str; 4] = ["format_version", "directory", "signature", "history"];
+/// Format 2 adds `history`, and format 3 `websocket_urls`. A directory has the lowest format that fits.
+const FIELDS: [&str; 5] = ["format_version", "directory", "signature", "history", "websocket_urls"];
 const SETTINGS_CONTEXT: &str = "hoska v2 directory settings";
 const DIRECTORY_CONTEXT: &str = "hoska v1 relay directory";
 
@@ -33,6 +33,9 @@ pub struct RelayEntry {
     pub zone: String,
     /// A draining relay is primary replica to nothing and hands over what it stores.
     pub is_draining: bool,
+    /// For browsers, and for devices that cannot reach `address`. [`SignedDirectory`] encodes it.
+    #[serde(skip)]
+    pub websocket_url: Option<String>,
 }
 
 /// The relays of a network, the credentials that they refuse, and how long they keep messages.
@@ -127,21 +130,43 @@ impl Directory {
     }
 
     fn has_settings_of(&self, other: &Self) -> bool {
-        self.relays == other.relays && self.retention_seconds == other.retention_seconds
+        self.encode_settings() == other.encode_settings()
+    }
+
+    /// Omits the URLs, which do not affect where events are stored.
+    fn encode_settings(&self) -> Vec<u8> {
+        codec::encode(&(&self.relays, self.retention_seconds))
     }
 
     fn hash_settings(&self) -> u32 {
-        let encoding = codec::encode(&(&self.relays, self.retention_seconds));
-        let hash = blake3::derive_key(SETTINGS_CONTEXT, &encoding);
+        let hash = blake3::derive_key(SETTINGS_CONTEXT, &self.encode_settings());
         u32::from_be_bytes(std::array::from_fn(|index| hash[index]))
     }
 
     fn encode_signed_fields(&self) -> Vec<u8> {
         let mut encoding = codec::encode(self);
-        if !self.history.is_empty() {
+        if self.get_format_version() >= 2 {
             codec::encode_into(&self.history, &mut encoding);
         }
+        if self.get_format_version() >= 3 {
+            codec::encode_into(&self.list_websocket_urls(), &mut encoding);
+        }
         encoding
+    }
+
+    fn get_format_version(&self) -> u32 {
+        match self.relays.iter().any(|relay| relay.websocket_url.is_some()) {
+            true => 3,
+            false => 1 + u32::from(!self.history.is_empty()),
+        }
+    }
+
+    fn list_websocket_urls(&self) -> Vec<&Option<String>> {
+        self.relays.iter().map(|relay| &relay.websocket_url).collect()
+    }
+
+    fn set_websocket_urls(&mut self, urls: Vec<Option<String>>) {
+        self.relays.iter_mut().zip(urls).for_each(|(relay, url)| relay.websocket_url = url);
     }
 
     /// Returns the entry of a relay.
@@ -171,14 +196,16 @@ impl SignedDirectory {
 
 impl Serialize for SignedDirectory {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let has_history = !self.directory.history.is_empty();
-        let mut fields =
-            serializer.serialize_struct("SignedDirectory", 3 + usize::from(has_history))?;
-        fields.serialize_field(FIELDS[0], &(1 + u32::from(has_history)))?;
+        let version = self.directory.get_format_version();
+        let mut fields = serializer.serialize_struct("SignedDirectory", 2 + version as usize)?;
+        fields.serialize_field(FIELDS[0], &version)?;
         fields.serialize_field(FIELDS[1], &self.directory)?;
         fields.serialize_field(FIELDS[2], &self.signature)?;
-        if has_history {
+        if version >= 2 {
             fields.serialize_field(FIELDS[3], &self.directory.history)?;
+        }
+        if version >= 3 {
+            fields.serialize_field(FIELDS[4], &self.directory.list_websocket_urls())?;
         }
         fields.end()
     }
@@ -205,8 +232,11 @@ impl<'de> de::Visitor<'de> for SignedDirectoryVisitor {
         let FormatVersion(version) = fields.next_element()?.ok_or_else(|| to_error(0))?;
         let mut directory: Directory = fields.next_element()?.ok_or_else(|| to_error(1))?;
         let signature = fields.next_element()?.ok_or_else(|| to_error(2))?;
-        if version == 2 {
+        if version >= 2 {
             directory.history = fields.next_element()?.ok_or_else(|| to_error(3))?;
+        }
+        if version >= 3 {
+            directory.set_websocket_urls(fields.next_element()?.ok_or_else(|| to_error(4))?);
         }
         Ok(SignedDirectory { directory, signature })
     }
@@ -220,9 +250,12 @@ impl<'de> de::Visitor<'de> for SignedDirectoryVisitor {
             signature: Signature,
             #[serde(default)]
             history: Vec<PastSettings>,
+            #[serde(default)]
+            websocket_urls: Vec<Option<String>>,
         }
-        let Fields { directory, signature, history, .. } =
+        let Fields { mut directory, signature, history, websocket_urls, .. } =
             Fields::deserialize(de::value::MapAccessDeserializer::new(fields))?;
+        directory.set_websocket_urls(websocket_urls);
         Ok(SignedDirectory { directory: Directory { history, ..directory }, signature })
     }
 }
@@ -232,9 +265,9 @@ struct FormatVersion(u32);
 impl<'de> Deserialize<'de> for FormatVersion {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u32::deserialize(deserializer)? {
-            version @ (1 | 2) => Ok(Self(version)),
+            version @ (1..=3) => Ok(Self(version)),
             version => Err(de::Error::custom(format_args!(
-                "directory has format_version {version}; expected 1 or 2"
+                "directory has format_version {version}; expected 1 to 3"
             ))),
         }
     }
@@ -281,10 +314,36 @@ mod tests {
         assert!(set_retention(&second, Some(60)).may_descend_from(&first));
     }
 
+    fn build_directory(websocket_url: Option<&str>) -> Directory {
+        let entry = RelayEntry {
+            id: PublicKey([1; 32]),
+            address: "a:1".to_owned(),
+            zone: String::new(),
+            is_draining: false,
+            websocket_url: websocket_url.map(str::to_owned),
+        };
+        Directory { version: 1, relays: vec![entry], ..Directory::default() }
+    }
+
     #[test]
-    fn both_formats_survive_both_encodings() {
-        let first = Directory { version: 1, ..Directory::default() };
-        for directory in [set_retention(&first, Some(30)), first] {
+    fn url_is_signed_and_is_no_change_of_the_settings() {
+        let (key, first) = (SigningKey::from_seed(&[1; 32]), build_directory(None));
+        let second = first.build_successor(build_directory(Some("wss://a")));
+        assert!(second.descends_from(&first));
+        assert_eq!(second.get_settings_id(), first.get_settings_id());
+        let mut signed = second.sign(&key);
+        assert!(signed.verify(&key.public_key()).is_ok());
+        for url in [Some("wss://b".to_owned()), None] {
+            signed.directory.relays[0].websocket_url = url;
+            assert!(signed.verify(&key.public_key()).is_err());
+        }
+    }
+
+    #[test]
+    fn every_format_survives_both_encodings() {
+        let (first, with_url) = (build_directory(None), build_directory(Some("wss://a")));
+        let successors = [&first, &with_url].map(|it| set_retention(it, Some(30)));
+        for directory in successors.into_iter().chain([first, with_url]) {
             let pair = (directory.sign(&SigningKey::from_seed(&[1; 32])), 7_u8);
             assert_eq!(codec::decode(&codec::encode(&pair)).ok(), Some(pair.clone()));
             assert_eq!(

@@ -132,6 +132,7 @@ mod tests {
             address: String::new(),
             zone: (index % zone_count).to_string(),
             is_draining: false,
+            websocket_url: None,
         };
         let relays = (0..relay_count).map(build_entry).collect();
         Directory { version: 1, relays, ..Directory::default() }

@@ -23,7 +23,7 @@ pub fn parse_peer_address(text: &str) -> Result<String, AddressError> {
     check_address(&address).map(|_| address)
 }
 
-/// Parses `HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT]`.
+/// Parses `HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT][,url=URL]`.
 pub fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
     let text = normalize_text(text);
     let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());
@@ -38,7 +38,8 @@ pub fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
             ("zone", zone) => spec.zone = zone.to_lowercase(),
             ("listen", value) => spec.listen_address = Some(parse_address(value)?),
             ("metrics", value) => spec.metrics_address = Some(parse_address(value)?),
-            _ => return Err(format!("{part:?} is not zone=, listen= or metrics=")),
+            ("url", url) => spec.websocket_url = Some(url.to_owned()),
+            _ => return Err(format!("{part:?} is not zone=, listen=, metrics= or url=")),
         }
     }
     Ok(spec)

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::Pin;
 
+use hoska_wire::RelayEntry;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// A reliable, ordered byte stream.
@@ -20,9 +21,15 @@ pub type ConnectFuture = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>
 pub trait Connector: Send + Sync {
     /// Connects to `address`, which has the form `host:port`.
     fn connect(&self, address: &str) -> ConnectFuture;
+
+    /// Connects to a relay, by default at its address.
+    fn connect_to_relay(&self, relay: &RelayEntry) -> ConnectFuture {
+        self.connect(&relay.address)
+    }
 }
 
-/// Opens plain TCP connections, over whichever of IPv6 and IPv4 works first.
+/// Opens TCP connections, over whichever of IPv6 and IPv4 works first. If a relay's address is
+/// unreachable, it uses that relay's WebSocket, through `HTTPS_PROXY` if the URL is `wss`.
 #[cfg(not(target_family = "wasm"))]
 #[derive(Clone, Copy, Debug)]
 pub struct TcpConnector;
@@ -33,6 +40,14 @@ impl Connector for TcpConnector {
         let address = address.to_owned();
         Box::pin(async move {
             let stream = hoska_net::tcp::connect(&address).await?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+
+    fn connect_to_relay(&self, relay: &RelayEntry) -> ConnectFuture {
+        let relay = relay.clone();
+        Box::pin(async move {
+            let stream = hoska_net::routes::connect_to_relay(&relay).await?;
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
     }

@@ -140,7 +140,7 @@ impl Sockets {
 
     pub fn connect(&mut self, connection: ConnectionId, target: &(impl Target + ?Sized)) {
         let connector = TlsConnector::from(target.build_config(&self.credential_key));
-        let dial = self.connector.connect(target.address());
+        let dial = target.dial(&*self.connector);
         self.insert_socket(
             connection,
             Socket::Dialing(dial, connector, target.address().to_owned()),
@@ -185,7 +185,7 @@ fn poll_socket(
         *socket = Socket::Connecting(Box::pin(async move {
             let stream = handshake.await?;
             #[cfg(not(target_family = "wasm"))]
-            hoska_net::tcp::record_handshake(&address);
+            hoska_net::routes::record_handshake(&address);
             Ok(stream.into())
         }));
         handle_event(SocketEvent::Bytes(&[]));
@@ -216,12 +216,20 @@ fn poll_socket(
 pub(super) trait Target {
     fn address(&self) -> &str;
 
+    fn dial(&self, connector: &dyn Connector) -> ConnectFuture {
+        connector.connect(self.address())
+    }
+
     fn build_config(&self, credential_key: &SigningKey) -> Arc<ClientConfig>;
 }
 
 impl Target for RelayEntry {
     fn address(&self) -> &str {
         &self.address
+    }
+
+    fn dial(&self, connector: &dyn Connector) -> ConnectFuture {
+        connector.connect_to_relay(self)
     }
 
     fn build_config(&self, credential_key: &SigningKey) -> Arc<ClientConfig> {

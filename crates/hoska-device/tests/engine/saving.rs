@@ -20,6 +20,7 @@ pub fn set_relays(peer: &mut Peer, numbers: &[u8]) {
         address: format!("relay{number}.invalid:1"),
         zone: String::new(),
         is_draining: false,
+        websocket_url: None,
     };
     let directory = Directory {
         version: peer.get_network().verify_directory().unwrap().version + 1,

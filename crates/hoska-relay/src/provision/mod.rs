@@ -18,7 +18,7 @@ use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use hoska_wire::address::AddressError;
+use hoska_wire::address::{AddressError, parse_websocket_url};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::signature::{PublicKey, SigningKey};
@@ -180,9 +180,16 @@ impl Operator {
                 return Err(ProvisionError::DuplicateAddress(spec.address.clone()));
             }
             let config = spec.build_config(self.key.public_key())?;
-            let (key, RelaySpec { address, zone, .. }) = (generate_key(), spec.clone());
+            let (key, RelaySpec { address, zone, websocket_url, .. }) =
+                (generate_key(), spec.clone());
             let id = key.public_key();
-            directory.relays.push(RelayEntry { id, address, zone, is_draining: false });
+            directory.relays.push(RelayEntry {
+                id,
+                address,
+                zone,
+                is_draining: false,
+                websocket_url,
+            });
             relays.push((RelayFiles::locate(&self.root, id), key, config));
         }
         relays.iter().try_for_each(|(files, key, config)| files.create(key, config))?;
@@ -203,6 +210,20 @@ impl Operator {
         let _lock = self.lock_and_reload()?;
         let mut directory = self.directory.clone();
         directory.relays.remove(self.find_removable_relay(id)?);
+        self.save_directory(directory)
+    }
+
+    /// Sets or removes the URL of a relay's WebSocket.
+    pub fn set_websocket_url(
+        &mut self,
+        id: RelayId,
+        url: Option<String>,
+    ) -> Result<(), ProvisionError> {
+        url.as_deref().map(parse_websocket_url).transpose()?;
+        let _lock = self.lock_and_reload()?;
+        let mut directory = self.directory.clone();
+        let relay = directory.relays.iter_mut().find(|relay| relay.id == id);
+        relay.ok_or(ProvisionError::UnknownRelay(id))?.websocket_url = url;
         self.save_directory(directory)
     }
 

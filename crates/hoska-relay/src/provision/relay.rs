@@ -3,12 +3,12 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use hoska_wire::address::{AddressError, check_address};
+use hoska_wire::address::{AddressError, check_address, parse_websocket_url};
 use hoska_wire::signature::{PublicKey, SigningKey};
 use hoska_wire::{RelayId, SignedDirectory};
 
 use super::DIRECTORY_FILE;
-use crate::config::{self, Limits, RelayConfig};
+use crate::config::{self, Limits, RelayConfig, WebSocketConfig};
 use crate::files::{self, FileError};
 
 const CONFIG_FILE: &str = "relay.toml";
@@ -26,6 +26,8 @@ pub struct RelaySpec {
     pub listen_address: Option<SocketAddr>,
     /// See [`RelayConfig::metrics_address`].
     pub metrics_address: Option<SocketAddr>,
+    /// See [`hoska_wire::RelayEntry::websocket_url`].
+    pub websocket_url: Option<String>,
 }
 
 /// The files of a provisioned relay.
@@ -43,13 +45,14 @@ impl RelaySpec {
     /// Describes a relay at `address` in the zone `default`, without a metrics socket.
     pub fn new(address: impl ToString) -> Self {
         let (address, zone) = (address.to_string(), "default".to_owned());
-        Self { address, zone, listen_address: None, metrics_address: None }
+        Self { address, zone, listen_address: None, metrics_address: None, websocket_url: None }
     }
 
     pub(super) fn build_config(
         &self,
         operator_key: PublicKey,
     ) -> Result<RelayConfig, AddressError> {
+        self.websocket_url.as_deref().map(parse_websocket_url).transpose()?;
         Ok(RelayConfig {
             format_version: config::FORMAT_VERSION,
             key_file: KEY_FILE.into(),
@@ -60,6 +63,7 @@ impl RelaySpec {
             metrics_address: self.metrics_address,
             shard_count: None,
             limits: Limits::default(),
+            websocket: WebSocketConfig::default(),
         })
     }
 

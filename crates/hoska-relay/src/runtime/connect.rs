@@ -7,21 +7,21 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use hoska_net::tcp;
 use hoska_net::tls;
 use hoska_net::tls::DEVICE_PROTOCOL;
+use hoska_net::websocket::TunnelStream;
 use hoska_wire::RelayId;
 use parking_lot::Mutex;
-use rustls::server::Acceptor;
 use rustls::{AlertDescription, ServerConfig};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::LazyConfigAcceptor;
 
 use super::dispatch::Mailboxes;
 use super::event_loop::Command;
@@ -31,6 +31,7 @@ use super::instances::{Instances, is_instance_name};
 use super::operator::OperatorRequests;
 use super::stream::TlsStream;
 use super::watchdog::Watchdog;
+use super::websocket::WebSocketState;
 use super::{RESERVED_HANDSHAKES, ServeError};
 use crate::admin::ADMIN_PROTOCOL;
 use crate::context::Context;
@@ -81,13 +82,46 @@ pub(super) fn bind_listener(
         .map_err(|source| ServeError::Listen { address, source })
 }
 
-/// What the handshakes of one listening socket share.
-struct ListenerState {
+/// Rotates `listeners`, so that a flood on one does not starve another.
+async fn accept_any(listeners: &mut [TcpListener]) -> io::Result<(TcpStream, SocketAddr)> {
+    listeners.rotate_left(1);
+    std::future::poll_fn(|context| {
+        let mut results = listeners.iter().map(|listener| listener.poll_accept(context));
+        results.find(Poll::is_ready).unwrap_or(Poll::Pending)
+    })
+    .await
+}
+
+/// What the handshakes of all listening sockets share.
+pub(super) struct ListenerState {
     config: Arc<ServerConfig>,
     queue: HandshakeQueue,
-    handshakes: Mutex<HandshakeTable>,
+    pub handshakes: Mutex<HandshakeTable>,
+    pub websocket: Arc<WebSocketState>,
     device_count: AtomicUsize,
     operator_requests: OperatorRequests,
+}
+
+impl ListenerState {
+    /// Waits until a handshake may start its cryptography, and fails if the peer closes meanwhile.
+    pub async fn wait_for_permit(
+        &self,
+        socket: &TcpStream,
+        id: HandshakeId,
+        is_device: bool,
+    ) -> io::Result<Permit<'_>> {
+        let mut next_byte = [0];
+        self.handshakes.lock().set_waiting(id, false);
+        let permit = tokio::select! {
+            biased;
+            Ok(0) | Err(_) = socket.peek(&mut next_byte) => return Err(ErrorKind::UnexpectedEof.into()),
+            // Relays and operators do not wait behind a storm of devices.
+            permit = async { Permit::EXEMPT }, if !is_device => permit,
+            permit = self.queue.acquire_permit() => permit,
+        };
+        self.handshakes.lock().set_waiting(id, true);
+        Ok(permit)
+    }
 }
 
 #[derive(Clone)]
@@ -99,12 +133,18 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    pub async fn accept_connections(self, listener: TcpListener, socket_limit: usize) {
+    pub async fn accept_connections(
+        self,
+        mut listeners: Vec<TcpListener>,
+        websocket: Arc<WebSocketState>,
+        socket_limit: usize,
+    ) {
         let protocols = [DEVICE_PROTOCOL, PEER_PROTOCOL, &self.instances.own_name, ADMIN_PROTOCOL];
         let state = Arc::new(ListenerState {
             config: tls::build_server_config(&self.context.key, &protocols),
             queue: HandshakeQueue::new(self.context.shard_count),
             handshakes: Mutex::default(),
+            websocket,
             device_count: AtomicUsize::new(0),
             operator_requests: OperatorRequests::default(),
         });
@@ -115,7 +155,7 @@ impl Connector {
             let accepted = tokio::select! {
                 biased;
                 Some(_) = tasks.join_next() => continue,
-                accepted = listener.accept() => accepted,
+                accepted = accept_any(&mut listeners) => accepted,
             };
             let connection_count = self.context.metrics.device_connections.get() as usize;
             let max_handshakes =
@@ -159,7 +199,7 @@ impl Connector {
         id: HandshakeId,
         state: &ListenerState,
     ) -> io::Result<()> {
-        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let start = state.receive_client_hello(socket, id).await?;
         let is_device = (start.client_hello().alpn())
             .is_none_or(|mut protocols| protocols.any(|protocol| protocol == DEVICE_PROTOCOL));
         let mut protocols = start.client_hello().alpn().into_iter().flatten();
@@ -171,16 +211,7 @@ impl Connector {
         drop(protocols);
         let instance_name = (start.client_hello().alpn())
             .and_then(|mut names| names.find(|name| is_instance_name(name)).map(Vec::from));
-        let mut next_byte = [0];
-        state.handshakes.lock().set_waiting(id, false);
-        let permit = tokio::select! {
-            biased;
-            Ok(0) | Err(_) = start.io.peek(&mut next_byte) => return Err(ErrorKind::UnexpectedEof.into()),
-            // Relays and operators do not wait behind a storm of devices.
-            permit = async { Permit::EXEMPT }, if !is_device => permit,
-            permit = state.queue.acquire_permit() => permit,
-        };
-        state.handshakes.lock().set_waiting(id, true);
+        let permit = state.wait_for_permit(&start.io.socket, id, is_device).await?;
         self.context.metrics.handshakes.inc();
         let stream = permit.run_handshake(start.into_stream(state.config.clone())).await?;
         let protocol = stream.get_ref().1.alpn_protocol();
@@ -196,6 +227,7 @@ impl Connector {
         if is_relay {
             self.adopt_link(stream, instance_name).await?;
         } else {
+            self.context.metrics.websocket_handshakes.inc_by(stream.is_tunneled().into());
             let index =
                 state.device_count.fetch_add(1, Ordering::Relaxed) % self.mailboxes.shards.len();
             self.mailboxes.shards[index].send(Command::Adopt(stream));
@@ -268,6 +300,6 @@ impl Connector {
             self.report_incompatible_link(format_args!("another at {}", relay.address));
         }
         let (socket, session) = stream?.into_inner();
-        self.adopt_link(TlsStream::new(socket, session)?, None).await
+        self.adopt_link(TlsStream::new(TunnelStream::new(socket), session)?, None).await
     }
 }

@@ -58,6 +58,13 @@ impl HandshakeTable {
         Some(task)
     }
 
+    /// Attributes a handshake to the `address` from which a proxy has forwarded it.
+    pub fn set_source(&mut self, id: HandshakeId, address: IpAddr) {
+        if let Some(task) = self.remove(id) {
+            self.insert(id, address, task);
+        }
+    }
+
     pub fn set_waiting(&mut self, id: HandshakeId, is_waiting: bool) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let since = is_waiting.then(Instant::now);
@@ -97,6 +104,18 @@ impl HandshakeTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn flood_through_a_proxy_gives_way_to_others_behind_that_proxy() {
+        let [proxy, flooding, other] = [1, 2, 3].map(|index| IpAddr::from([127, 0, 0, index]));
+        let mut table = HandshakeTable::default();
+        for (id, address) in (0..).zip([flooding, flooding, flooding, other]) {
+            table.insert(id, proxy, tokio::spawn(std::future::pending::<()>()).abort_handle());
+            table.set_source(id, address);
+        }
+        assert!(table.evict_for(proxy));
+        assert!(table.entries.keys().eq(&[0, 1, 3]));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn idle_handshakes_and_those_of_a_flooding_source_give_way_and_queued_ones_do_not() {

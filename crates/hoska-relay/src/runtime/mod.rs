@@ -21,6 +21,7 @@ mod threads;
 mod transfer;
 mod uplink;
 mod watchdog;
+mod websocket;
 
 use std::io;
 use std::net::SocketAddr;
@@ -38,6 +39,7 @@ use self::connect::{Connector, HandshakePool};
 use self::instances::Instances;
 use self::threads::Threads;
 use self::watchdog::Watchdog;
+use self::websocket::WebSocketState;
 use crate::config::{Limits, RelayConfig};
 use crate::context::{Confirmation, Context};
 use crate::endpoint::Time;
@@ -106,6 +108,7 @@ pub async fn serve(
             "the directory lists only this relay, which admits no device until `hoska network publish`"
         );
     }
+    let websocket = WebSocketState::load(config.websocket.clone())?;
     let socket_limit = budget_descriptors(&mut config.limits);
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let shard_count =
@@ -138,7 +141,9 @@ pub async fn serve(
     });
     let storage = recovery.await.map_err(|_| ServeError::Panic)??;
     let (_pool, pool_handle) = HandshakePool::start(context.shard_count)?;
-    let listener = connect::bind_listener(&pool_handle, config.listen_address)?;
+    let addresses = [config.listen_address].into_iter().chain(config.websocket.listen_address);
+    let listeners = (addresses.map(|address| connect::bind_listener(&pool_handle, address)))
+        .collect::<Result<_, _>>()?;
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);
     let mut threads = Threads::start(&context, &topology, storage, dial_sender, &watchdog)?;
@@ -148,7 +153,9 @@ pub async fn serve(
         instances: Arc::new(Instances::new()),
         watchdog,
     };
-    tasks.spawn_on(connector.clone().accept_connections(listener, socket_limit), &pool_handle);
+    tasks.spawn(websocket.clone().reload_certificate());
+    let acceptor = connector.clone().accept_connections(listeners, websocket, socket_limit);
+    tasks.spawn_on(acceptor, &pool_handle);
     tasks.spawn(connector.clone().dial_relays(dial_receiver));
     tasks.spawn(connector.clone().reload_directory(config.directory_file.clone()));
     tasks.spawn(connector.save_directories(config.data_dir, config.directory_file));

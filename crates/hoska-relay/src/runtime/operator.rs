@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hoska_net::tls;
+use hoska_net::websocket::TunnelStream;
 use hoska_wire::SignedDirectory;
 use hoska_wire::signature::{PublicKey, Signature};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
@@ -46,7 +46,7 @@ impl OperatorRequests {
 impl Connector {
     pub async fn serve_operator(
         self,
-        mut stream: TlsStream<TcpStream>,
+        mut stream: TlsStream<TunnelStream>,
         requests: &OperatorRequests,
     ) -> io::Result<()> {
         let mut credential_signature = Signature([0; 64]);

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 
+use hoska_net::websocket::{Tunnel, TunnelStream};
 use hoska_wire::signature::PublicKey;
 use mio::net::TcpStream;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,13 +19,15 @@ pub(super) struct TlsStream {
     /// Set if the peer is a relay.
     pub link_token: Option<LinkToken>,
     session: Box<rustls::Connection>,
+    /// Set if the session is inside a WebSocket.
+    tunnel: Option<Box<Tunnel>>,
     max_unsent_length: usize,
 }
 
 impl TlsStream {
     /// Takes a connection over from tokio.
     pub fn new(
-        socket: tokio::net::TcpStream,
+        TunnelStream { socket, tunnel }: TunnelStream,
         session: impl Into<rustls::Connection>,
     ) -> io::Result<Self> {
         let mut session = Box::new(session.into());
@@ -35,7 +38,18 @@ impl TlsStream {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
         let socket = TcpStream::from_std(socket.into_std()?);
-        Ok(Self { socket, peer_key, link_token: None, session, max_unsent_length: usize::MAX })
+        Ok(Self {
+            socket,
+            peer_key,
+            link_token: None,
+            session,
+            tunnel,
+            max_unsent_length: usize::MAX,
+        })
+    }
+
+    pub fn is_tunneled(&self) -> bool {
+        self.tunnel.is_some()
     }
 
     /// Makes the socket full while the kernel has `max_length` bytes that it has not sent.
@@ -52,6 +66,7 @@ impl TlsStream {
     pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<bool> {
         // The handshake may have left plaintext behind.
         self.drain_plaintext(&mut consume)?;
+        self.drain_tunnel(&mut consume)?;
         let length = match io::Read::read(&mut self.socket, scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,
@@ -59,13 +74,32 @@ impl TlsStream {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(true),
             Err(error) => return Err(error),
         };
-        let mut records = &scratch[..length];
-        while !records.is_empty() {
-            self.session.read_tls(&mut records)?;
-            self.drain_plaintext(&mut consume)?;
+        match &mut self.tunnel {
+            Some(tunnel) => tunnel.receive_input(&scratch[..length])?,
+            None => self.read_records(&scratch[..length], &mut consume)?,
         }
+        self.drain_tunnel(&mut consume)?;
         // A short read has emptied a stream socket (see epoll(7)), which saves a system call.
         Ok(length == scratch.len())
+    }
+
+    fn drain_tunnel(&mut self, consume: &mut impl FnMut(&[u8])) -> io::Result<()> {
+        let Some(tunnel) = &mut self.tunnel else { return Ok(()) };
+        let (records, is_closed) = (tunnel.take_payload(), tunnel.is_closed());
+        self.read_records(&records, consume)?;
+        if is_closed { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    }
+
+    fn read_records(
+        &mut self,
+        mut records: &[u8],
+        consume: &mut impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        while !records.is_empty() {
+            self.session.read_tls(&mut records)?;
+            self.drain_plaintext(consume)?;
+        }
+        Ok(())
     }
 
     fn drain_plaintext(&mut self, consume: &mut impl FnMut(&[u8])) -> io::Result<()> {
@@ -92,14 +126,24 @@ impl TlsStream {
 
     /// Sends what has been written, and returns false if the socket is full.
     pub fn flush(&mut self) -> io::Result<bool> {
-        while self.session.wants_write() {
-            match self.session.write_tls(&mut RecordWriter(&self.socket)) {
+        loop {
+            match self.send_records() {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => return result.map(|()| true),
             }
         }
-        Ok(true)
+    }
+
+    fn send_records(&mut self) -> io::Result<()> {
+        let mut socket = RecordWriter(&self.socket);
+        while self.session.wants_write() {
+            match &mut self.tunnel {
+                Some(tunnel) => self.session.write_tls(tunnel)?,
+                None => self.session.write_tls(&mut socket)?,
+            };
+        }
+        self.tunnel.as_mut().map_or(Ok(()), |tunnel| tunnel.send_output(&mut socket))
     }
 
     /// If this returns false, the socket gets an event when it has room, as after a refused write.
@@ -112,6 +156,9 @@ impl TlsStream {
     pub fn finish(mut self) {
         self.session.send_close_notify();
         let _ = self.flush();
+        if let Some(tunnel) = &mut self.tunnel {
+            let _ = tunnel.write_close().and_then(|()| self.flush());
+        }
     }
 }
 

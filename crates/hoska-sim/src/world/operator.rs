@@ -36,7 +36,13 @@ impl Operator {
         // Relays without a zone are in one zone.
         let zone = if zone_index == 0 { String::new() } else { zone_index.to_string() };
         let address = String::new();
-        self.directory.relays.push(RelayEntry { id, address, zone, is_draining: false });
+        self.directory.relays.push(RelayEntry {
+            id,
+            address,
+            zone,
+            is_draining: false,
+            websocket_url: None,
+        });
     }
 
     /// Returns whether the directory lists `id` as a relay that is not draining.

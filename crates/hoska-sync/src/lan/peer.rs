@@ -124,7 +124,8 @@ impl Peer {
         codec::write_frame(&PeerFrame::Hello { credential_signature }, &mut output.bytes);
         // To the reconciler, a peer is a network with one relay.
         let (id, address, zone) = (identity.key, String::new(), String::new());
-        let relays = vec![RelayEntry { id, address, zone, is_draining: false }];
+        let relays =
+            vec![RelayEntry { id, address, zone, is_draining: false, websocket_url: None }];
         let mut reconciler =
             Reconciler::new(Directory { relays, ..Directory::default() }, MAX_QUERIES, rng);
         let route = Route {

@@ -165,6 +165,7 @@ impl World {
             address: String::new(),
             zone: (index % zone_count).to_string(),
             is_draining: false,
+            websocket_url: None,
         };
         let relays = keys.iter().enumerate().map(to_entry).collect();
         let directory = Directory { version: 1, relays, ..Directory::default() };

@@ -48,6 +48,17 @@ pub enum NetworkCommand {
     DrainRelay(ExistingRelay),
     /// Remove a drained or destroyed relay from the directory
     RemoveRelay(ExistingRelay),
+    /// Set the WebSocket of a relay, for browsers and for networks that allow only HTTPS
+    SetUrl {
+        #[command(flatten)]
+        relay: ExistingRelay,
+        /// Such as wss://relay1.example.org
+        #[arg(required_unless_present = "remove")]
+        url: Option<String>,
+        /// List no URL for the relay
+        #[arg(long, conflicts_with = "url")]
+        remove: bool,
+    },
     /// Set how long relays keep messages and attachments
     SetRetention {
         #[command(flatten)]
@@ -74,7 +85,7 @@ pub struct OperatorDirectory {
 pub struct NewRelays {
     #[command(flatten)]
     root: OperatorDirectory,
-    /// HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT]
+    /// HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT][,url=wss://HOST]
     #[arg(required = true, value_name = "RELAY", value_parser = parse_relay_spec)]
     relays: Vec<RelaySpec>,
 }
@@ -124,6 +135,11 @@ impl NetworkCommand {
             Self::RemoveRelay(relay) => {
                 let (mut operator, id) = relay.open()?;
                 operator.remove_relay(id)?;
+                print_new_version(&operator, output)
+            }
+            Self::SetUrl { relay, url, .. } => {
+                let (mut operator, id) = relay.open()?;
+                operator.set_websocket_url(id, url)?;
                 print_new_version(&operator, output)
             }
             Self::SetRetention { root, days, .. } => {

@@ -187,5 +187,9 @@ fn lock_directory(root: &Path) -> Result<File, Error> {
 }
 
 fn allocate_addresses(relay_count: usize) -> io::Result<Vec<RelaySpec>> {
-    (0..relay_count).map(|_| reserve_loopback_address().map(RelaySpec::new)).collect()
+    let build_spec = |address| RelaySpec {
+        websocket_url: Some(format!("ws://{address}/")),
+        ..RelaySpec::new(address)
+    };
+    (0..relay_count).map(|_| reserve_loopback_address().map(build_spec)).collect()
 }

@@ -47,9 +47,17 @@ impl DeviceProcess {
 
     /// Starts the device in `data_directory` and waits until its API is ready.
     pub fn start(binary: &Path, data_directory: &Path, is_offline: bool) -> Result<Self, Error> {
+        Self::start_command(Command::new(binary), data_directory, is_offline)
+    }
+
+    /// Like [`Self::start`], with the program and environment of `command`.
+    pub fn start_command(
+        mut command: Command,
+        data_directory: &Path,
+        is_offline: bool,
+    ) -> Result<Self, Error> {
         // If a device is running already, its endpoint must not pass for the new one's.
         let previous_endpoint = Endpoint::find(data_directory)?;
-        let mut command = Command::new(binary);
         command.arg("device").arg("--data-dir").arg(data_directory);
         command.args(is_offline.then_some("--offline"));
         let mut process = ChildProcess::spawn(&mut command, &data_directory.join(LOG_FILE))?;
@@ -58,7 +66,7 @@ impl DeviceProcess {
             process.check_running()?;
             Ok(Endpoint::find(data_directory)?.filter(|it| Some(it) != previous_endpoint.as_ref()))
         })?;
-        let (data_directory, binary) = (data_directory.to_owned(), binary.to_owned());
+        let (data_directory, binary) = (data_directory.to_owned(), command.get_program().into());
         Ok(Self { process, data_directory, binary, client: Client::new(endpoint) })
     }
 

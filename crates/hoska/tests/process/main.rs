@@ -29,3 +29,4 @@ mod storage;
 mod successions;
 mod support;
 mod typed_input;
+mod websockets;

@@ -123,6 +123,7 @@ impl Cluster {
             address: String::new(),
             zone: (index % self.zone_count).to_string(),
             is_draining: false,
+            websocket_url: None,
         }));
         let signed = self.sign_directory();
         let topology = Arc::new(Topology::new(self.operator_key.public_key(), signed).unwrap());

@@ -49,6 +49,7 @@ fn build_network() -> Network {
         address: format!("127.0.0.1:400{index}"),
         zone: "north".into(),
         is_draining: false,
+        websocket_url: None,
     }));
     let revoked_credentials = vec![revoked.public_key()];
     Network {

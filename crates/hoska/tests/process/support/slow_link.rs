@@ -21,6 +21,7 @@ pub fn start_slow_link(fixture: &Fixture) -> PathBuf {
     for relay in &mut directory.relays {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let proxy_address = listener.local_addr().unwrap().to_string();
+        relay.websocket_url = None;
         let relay_address = std::mem::replace(&mut relay.address, proxy_address);
         let transmitters = Arc::clone(&transmitters);
         thread::spawn(move || {
