@@ -1,7 +1,7 @@
 //! What a device needs from the system that it runs on, besides connections.
 //!
 //! `hoska-core`, `hoska-store` and `hoska-sync` reach clocks, threads and files only through
-//! [`Platform`]. `hoska-unix` and the simulator implement it.
+//! [`Platform`]. `hoska-native` and the simulator implement it.
 
 use std::ffi::CStr;
 use std::io::{self, Read, Seek, Write};

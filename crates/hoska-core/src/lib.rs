@@ -38,6 +38,8 @@ mod keys;
 mod membership;
 mod memory;
 mod messages;
+#[cfg(not(target_family = "wasm"))]
+mod native;
 mod outbox;
 mod paging;
 mod queries;
@@ -52,8 +54,6 @@ mod sync_store;
 mod transaction;
 mod transfer;
 mod tuning;
-#[cfg(unix)]
-mod unix;
 
 use std::collections::BTreeSet;
 use std::path::Path;

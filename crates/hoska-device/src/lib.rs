@@ -16,7 +16,7 @@ pub mod driver {
         Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
     };
     #[cfg(not(target_family = "wasm"))]
-    pub use hoska_unix::UnixPlatform;
+    pub use hoska_native::NativePlatform;
 
     pub use crate::runtime::RelaySockets;
 }

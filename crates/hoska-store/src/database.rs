@@ -313,7 +313,7 @@ mod tests {
     use super::*;
 
     fn connect(path: &Path) -> Result<(Connection, u32), Error> {
-        super::connect(&DataDirectory::new(&(Arc::new(hoska_unix::UnixPlatform) as _), path))
+        super::connect(&DataDirectory::new(&(Arc::new(hoska_native::NativePlatform) as _), path))
     }
 
     #[test]

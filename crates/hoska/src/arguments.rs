@@ -4,6 +4,7 @@ use std::net::{AddrParseError, SocketAddr};
 
 pub use hoska_device::text::parse_location;
 use hoska_device::text::{is_blank, normalize_text};
+#[cfg(unix)]
 use hoska_relay::provision::RelaySpec;
 use hoska_wire::address::{AddressError, check_address};
 
@@ -24,6 +25,7 @@ pub fn parse_peer_address(text: &str) -> Result<String, AddressError> {
 }
 
 /// Parses `HOST:PORT[,zone=NAME][,listen=IP:PORT][,metrics=IP:PORT][,url=URL]`.
+#[cfg(unix)]
 pub fn parse_relay_spec(text: &str) -> Result<RelaySpec, String> {
     let text = normalize_text(text);
     let mut parts = text.split(',').map(str::trim).filter(|part| !part.is_empty());

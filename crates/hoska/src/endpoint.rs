@@ -7,9 +7,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use hoska_relay::files::read_json;
+use hoska_native::{create_private_file, try_lock_file};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
 use crate::{Error, ErrorCode};
 
@@ -43,10 +42,17 @@ impl Endpoint {
     /// Returns the endpoint of the device that is running in `data_directory`, if there is one.
     pub fn find(data_directory: &Path) -> Result<Option<Self>, Error> {
         let path = data_directory.join(ENDPOINT_FILE);
-        match File::open(&path).map_err(TryLockError::Error).and_then(|it| it.try_lock_shared()) {
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(Error::for_path(&path))?,
+        };
+        match try_lock_file(&file, true) {
             Ok(()) => Ok(None),
-            Err(TryLockError::WouldBlock) => Ok(Some(read_json(&path)?)),
-            Err(TryLockError::Error(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(TryLockError::WouldBlock) => {
+                serde_json::from_reader(io::BufReader::new(file)).map(Some).map_err(|error| {
+                    Error::invalid_argument(format_args!("{} is invalid: {error}", path.display()))
+                })
+            }
             Err(TryLockError::Error(error)) => Err(Error::for_path(&path)(error)),
         }
     }
@@ -67,15 +73,15 @@ impl Endpoint {
         format!("{}/#code={}", self.url, crate::api::create_link_code(&self.token))
     }
 
-    /// Atomically writes the file, with mode 0600. Call it only with the store open, so that a
+    /// Atomically writes the file, for its owner only. Call it only with the store open, so that a
     /// second process cannot replace the file of the first.
     pub fn publish(&self, data_directory: &Path) -> Result<PublishedEndpoint, Error> {
         let path = data_directory.join(ENDPOINT_FILE);
         // It is locked before it has its name, so that a running device never looks stale.
         let write = || {
-            let mut file = NamedTempFile::new_in(data_directory)?;
+            let mut file = tempfile::Builder::new().make_in(data_directory, create_private_file)?;
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
-            file.as_file().lock()?;
+            try_lock_file(file.as_file(), false)?;
             io::Result::Ok(file.persist(&path)?)
         };
         Ok(PublishedEndpoint { _lock: write().map_err(Error::for_path(&path))?, path })

@@ -11,6 +11,7 @@ pub mod arguments;
 pub mod client;
 pub mod endpoint;
 pub mod poll;
+#[cfg(unix)]
 pub mod process;
 pub mod server;
 pub mod verify;

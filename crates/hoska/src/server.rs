@@ -19,7 +19,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, oneshot};
@@ -96,8 +95,12 @@ impl Server {
 
 /// Leaves three quarters of the file descriptors to the store, the relays and the token's holders.
 fn get_max_unauthenticated_count() -> usize {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptor_limit / 4).min(MAX_UNAUTHENTICATED_COUNT) as usize
+    #[cfg(unix)]
+    let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    #[cfg(windows)]
+    let descriptor_limit = None;
+    descriptor_limit.map_or(u64::MAX, |limit: u64| limit / 4).min(MAX_UNAUTHENTICATED_COUNT)
+        as usize
 }
 
 /// hyper's own header timeout would also close the idle connections of the token's holders.

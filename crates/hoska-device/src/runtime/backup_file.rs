@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use hoska_base::Error;
 use hoska_core::backup::BACKUP_FILE_NAME;
+use hoska_native::{NativePlatform, VerifiedFile};
 use hoska_store::{DataDirectory, database};
-use hoska_unix::{UnixPlatform, VerifiedFile};
 
 use super::{BackupReader, Device};
 
@@ -35,7 +35,7 @@ fn write_backup(
 ) -> Result<(), Error> {
     let path = directory.join(BACKUP_FILE_NAME);
     // Beside a store that is not encrypted, the directory would only seem protected.
-    let data_directory = DataDirectory::new(&(Arc::new(UnixPlatform) as _), directory);
+    let data_directory = DataDirectory::new(&(Arc::new(NativePlatform) as _), directory);
     database::check_absent(&data_directory)?;
     if path.exists() {
         return Err(Error::BackupExists(directory.to_owned()));

@@ -12,7 +12,7 @@ mod writer_share;
 
 pub use export::Exporter;
 #[cfg(not(target_family = "wasm"))]
-pub use hoska_unix::VerifiedFile;
+pub use hoska_native::VerifiedFile;
 pub use import::{Importer, MAX_REPORTED_LINES};
 pub use line::{LineError, MAX_LINE_LENGTH, decode_line, encode_line};
 pub use report::{Defect, DefectKind, ImportReport, InvalidLine};

@@ -4,7 +4,7 @@ use std::ffi::CStr;
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use hoska_device::driver::{FileSystem, LazyPool, PeriodicTask, Platform, UnixPlatform};
+use hoska_device::driver::{FileSystem, LazyPool, NativePlatform, PeriodicTask, Platform};
 use parking_lot::Mutex;
 
 use super::vfs::VFS_NAME;
@@ -71,7 +71,7 @@ impl Platform for VirtualPlatform {
 
     /// The results of the pool do not depend on its timing.
     fn get_thread_pool(&self) -> LazyPool {
-        UnixPlatform.get_thread_pool()
+        NativePlatform.get_thread_pool()
     }
 
     fn get_vfs_name(&self) -> &CStr {

@@ -2,16 +2,13 @@
 
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use clap::Args;
 use hoska::Error;
 use hoska::arguments::{parse_peer_address, parse_socket_address};
 use hoska::server::{Server, build_runtime};
 use hoska_device::{Device, DeviceOptions, LanOptions};
-use hoska_relay::RelayConfig;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::DataDirectory;
 use super::output::{Output, print_lines};
@@ -46,11 +43,12 @@ pub struct WebCommand {
     data_directory: DataDirectory,
 }
 
+#[cfg(unix)]
 #[derive(Args)]
 pub struct RelayCommand {
     /// The relay.toml that `hoska network` wrote
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    config: std::path::PathBuf,
 }
 
 impl DeviceCommand {
@@ -105,18 +103,26 @@ impl WebCommand {
     }
 }
 
+#[cfg(unix)]
 impl RelayCommand {
     pub fn run(self) -> Result<(), Error> {
-        let config = RelayConfig::load(&self.config)?;
+        let config = hoska_relay::RelayConfig::load(&self.config)?;
         build_runtime()?
             .block_on(async { Ok(hoska_relay::serve(config, listen_for_termination()?).await?) })
     }
 }
 
-/// Installs the handlers now, and returns a future that completes on SIGINT or SIGTERM.
+/// Installs the handlers now, and returns a future that completes on SIGINT or SIGTERM, or on
+/// Windows on Ctrl-C or when the console closes.
 pub fn listen_for_termination() -> Result<impl Future<Output = ()>, Error> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    #[cfg(unix)]
+    let (mut interrupt, mut terminate) = {
+        use tokio::signal::unix::{SignalKind, signal};
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+    };
+    #[cfg(windows)]
+    let (mut interrupt, mut terminate) =
+        (tokio::signal::windows::ctrl_c()?, tokio::signal::windows::ctrl_close()?);
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}

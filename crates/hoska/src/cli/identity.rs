@@ -82,8 +82,7 @@ impl InitCommand {
             Some(name) => SetupMode::NewUser { network, name },
             None => SetupMode::Link { network, user_id: self.user },
         };
-        let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let device_name = self.device_name.unwrap_or_else(get_host_name);
+        let device_name = self.device_name.unwrap_or_else(hoska_native::get_host_name);
         let device = NewDevice::stage_natively(store, mode, Some(&device_name))?;
         let (identity, recovery_key) = (device.identity.clone(), device.recovery_key.clone());
         let mut lines = format_identity(&identity);

@@ -3,9 +3,11 @@
 mod alerts;
 mod bidirectional;
 mod blockers;
+#[cfg(unix)]
 mod cluster;
 mod connection;
 mod daemon;
+#[cfg(unix)]
 mod demo;
 mod destination;
 mod devices;
@@ -19,6 +21,7 @@ mod logging;
 mod lookup;
 mod message_printer;
 mod messages;
+#[cfg(unix)]
 mod network;
 mod outbox;
 mod output;
@@ -55,6 +58,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Run relays and devices on this machine, and show the main guarantees under faults
+    #[cfg(unix)]
     Demo(demo::DemoCommand),
     /// Create a device: for a new user, to be linked, or from a recovery key
     Init(identity::InitCommand),
@@ -106,12 +110,15 @@ enum Command {
     /// Create a device from a backup, with its recovery key or passphrase on standard input
     Restore(transfer::RestoreCommand),
     /// Run a relay
+    #[cfg(unix)]
     Relay(daemon::RelayCommand),
     /// Run relays on this machine, or show the state of a network's relays
     #[command(subcommand)]
+    #[cfg(unix)]
     Cluster(cluster::ClusterCommand),
     /// Create a network, and manage its relays and credentials
     #[command(subcommand)]
+    #[cfg(unix)]
     Network(network::NetworkCommand),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
@@ -125,10 +132,12 @@ enum Command {
 /// Runs the command that the process's arguments name.
 pub fn run() -> ExitCode {
     let Arguments { json, log_level, command } = parser::parse_arguments();
-    let is_daemon = matches!(
-        command,
-        Command::Device(_) | Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_))
-    );
+    let is_daemon = match command {
+        Command::Device(_) => true,
+        #[cfg(unix)]
+        Command::Relay(_) | Command::Cluster(cluster::ClusterCommand::Up(_)) => true,
+        _ => false,
+    };
     let default_level = if is_daemon { LevelFilter::INFO } else { LevelFilter::ERROR };
     let logging = logging::start_logging(log_level.unwrap_or(default_level), is_daemon);
 
@@ -148,6 +157,7 @@ pub fn run() -> ExitCode {
 impl Command {
     fn run(self, output: Output) -> Result<(), Error> {
         match self {
+            #[cfg(unix)]
             Self::Demo(command) => command.run(output),
             Self::Init(command) => command.run(output),
             Self::SetNetwork(command) => command.run(output),
@@ -172,8 +182,11 @@ impl Command {
             Self::Import(command) => command.run(output),
             Self::Backup(command) => command.run(output),
             Self::Restore(command) => command.run(output),
+            #[cfg(unix)]
             Self::Relay(command) => command.run(),
+            #[cfg(unix)]
             Self::Cluster(command) => command.run(output),
+            #[cfg(unix)]
             Self::Network(command) => command.run(output),
             Self::Openapi => output::print_json(&hoska::api::build_openapi_document()),
             Self::Completions { shell } => {

@@ -30,3 +30,4 @@ mod successions;
 mod support;
 mod typed_input;
 mod websockets;
+mod windows;

@@ -1,24 +1,24 @@
-//! The constructors that select [`UnixPlatform`].
+//! The constructors that select [`NativePlatform`].
 
 use std::path::Path;
 use std::sync::Arc;
 
 use hoska_base::Error;
-use hoska_unix::UnixPlatform;
+use hoska_native::NativePlatform;
 
 use crate::backup::BackupSecret;
 use crate::{Engine, Environment, StagedStore};
 
 impl Default for Environment {
     fn default() -> Self {
-        Self::new(Arc::new(UnixPlatform), rand::make_rng())
+        Self::new(Arc::new(NativePlatform), rand::make_rng())
     }
 }
 
 impl StagedStore {
     /// Prepares a store for `directory`, which must not have one.
     pub fn create(directory: &Path) -> Result<Self, Error> {
-        Self::create_on_platform(&(Arc::new(UnixPlatform) as _), directory)
+        Self::create_on_platform(&(Arc::new(NativePlatform) as _), directory)
     }
 }
 

@@ -1,6 +1,9 @@
-//! The [`Platform`] of Linux, Android and macOS.
+//! The [`Platform`] of Linux, Android, macOS and Windows.
 
 mod file_system;
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows/mod.rs")]
+mod system;
 mod verified_file;
 mod vfs;
 
@@ -12,6 +15,7 @@ use std::{io, thread};
 
 use hoska_base::platform::{FileSystem, PeriodicTask, Platform};
 use hoska_base::thread_pool::{LazyPool, ThreadPool, ThreadPoolBuilder};
+pub use system::{create_private_file, get_host_name, try_lock_file};
 pub use verified_file::VerifiedFile;
 
 /// One writer cannot keep more threads busy.
@@ -31,9 +35,9 @@ static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 
 /// The operating system's clocks, threads and files.
 #[derive(Clone, Copy, Debug)]
-pub struct UnixPlatform;
+pub struct NativePlatform;
 
-impl Platform for UnixPlatform {
+impl Platform for NativePlatform {
     fn read_monotonic_clock(&self) -> Duration {
         CLOCK_ORIGIN.elapsed()
     }

@@ -6,11 +6,13 @@ use std::path::{self, Path, PathBuf};
 
 use tempfile::{Builder, NamedTempFile};
 
+use crate::system::{create_private_file, open_directory, try_lock_file};
+
 /// Syncing this often keeps a store's commits from waiting behind gigabytes of dirty pages.
 const SYNC_INTERVAL: u64 = 16 << 20;
 const TEMPORARY_SUFFIX: &str = ".partial";
 
-/// A file with the mode 0600 that gets its name once it is complete, durable and read back.
+/// A private file that gets its name once it is complete, durable and read back.
 ///
 /// It needs only `O_EXCL` and `rename`. FAT, exFAT and most FUSE drivers have neither hard links
 /// nor `RENAME_NOREPLACE`.
@@ -30,10 +32,12 @@ impl VerifiedFile {
         let name_hash = blake3::hash(path.file_name().unwrap_or_default().as_encoded_bytes());
         let prefix = format!(".{}-", &name_hash.to_hex()[..16]);
         remove_unlocked_files(directory, &prefix);
-        let file =
-            Builder::new().prefix(&prefix).suffix(TEMPORARY_SUFFIX).tempfile_in(directory)?;
+        let file = Builder::new()
+            .prefix(&prefix)
+            .suffix(TEMPORARY_SUFFIX)
+            .make_in(directory, create_private_file)?;
         // On a file system without locks, no other process can lock and remove it either.
-        _ = file.as_file().try_lock();
+        _ = try_lock_file(file.as_file(), false);
         Ok(Self { path, file, hasher: blake3::Hasher::new(), synced_size: 0 })
     }
 
@@ -42,10 +46,10 @@ impl VerifiedFile {
         self.verify_contents()?;
         // Reserving the name with an empty file would leave that file after a kill.
         if !may_replace && self.path.symlink_metadata().is_ok() {
-            return Err(rustix::io::Errno::EXIST.into());
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, "File exists"));
         }
         self.file.persist(&self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()
+        open_directory(&self.path.with_file_name("."))?.sync_all()
     }
 
     /// A worn or counterfeit drive acknowledges writes that it does not store.
@@ -68,7 +72,7 @@ fn remove_unlocked_files(directory: &Path, prefix: &str) {
             |name: &str| name.starts_with(prefix) && name.ends_with(TEMPORARY_SUFFIX);
         if entry.file_name().to_str().is_some_and(is_temporary)
             && entry.file_type().is_ok_and(|file_type| file_type.is_file())
-            && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+            && File::open(entry.path()).is_ok_and(|file| try_lock_file(&file, false).is_ok())
         {
             _ = fs::remove_file(entry.path());
         }

@@ -1,4 +1,4 @@
-//! SQLite's `unix` VFS, with stricter and cheaper syncs of a WAL. It also applies two settings that are
+//! The system's SQLite VFS, with stricter and cheaper syncs of a WAL. It also applies two settings that are
 //! otherwise compiler flags, which neither `cargo install` nor an embedding application would pass.
 //! See `journal/packaging.md`.
 //!
@@ -7,14 +7,15 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::{io, ptr};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
+
+use crate::system::{self, open_directory};
 
 const NAME: &CStr = c"hoska";
 
@@ -55,7 +56,7 @@ static WAL_METHODS: sqlite3_io_methods = sqlite3_io_methods {
     xUnfetch: None,
 };
 
-/// An open WAL. The file of the `unix` VFS follows it in memory.
+/// An open WAL. The file of the wrapped VFS follows it in memory.
 #[repr(C, align(8))]
 struct WalFile {
     base: sqlite3_file,
@@ -77,7 +78,7 @@ impl WalFile {
             base: sqlite3_file { pMethods: &WAL_METHODS },
             file: has_fdatasync.then(|| File::open(path).ok()).flatten(),
             directory_path: path.parent().map(Path::to_owned),
-            directory: path.parent().and_then(|path| File::open(path).ok()),
+            directory: path.parent().and_then(|path| open_directory(path).ok()),
             has_failed: false,
         }
     }
@@ -86,7 +87,7 @@ impl WalFile {
         match (&self.directory, self.directory_path.take()) {
             (_, None) => Ok(()),
             (Some(directory), _) => directory.sync_all(),
-            (None, Some(path)) => File::open(path)?.sync_all(),
+            (None, Some(path)) => open_directory(&path)?.sync_all(),
         }
     }
 }
@@ -100,7 +101,7 @@ pub fn register_vfs() -> &'static CStr {
     REGISTRATION.call_once(|| unsafe {
         // Every allocation would take a global lock.
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
-        let inner = ffi::sqlite3_vfs_find(c"unix".as_ptr());
+        let inner = ffi::sqlite3_vfs_find(system::INNER_VFS_NAME.as_ptr());
         // Opening a store then fails for an unknown VFS.
         let Some(&template) = inner.as_ref() else { return };
         let vfs = sqlite3_vfs {
@@ -129,19 +130,28 @@ unsafe extern "C" fn open_file(
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
-    // SAFETY: `pAppData` is the `unix` VFS, `file` has `szOsFile` bytes that are aligned to 8, and a
-    // WAL has a path. A failed open leaves no methods, so SQLite does not close the file.
+    // SAFETY: `pAppData` is the wrapped VFS, `file` has `szOsFile` bytes that are aligned to 8, and `path`
+    // is null or a C string. A failed open leaves no methods, so SQLite does not close the file.
     unsafe {
         let inner_vfs = (*vfs).pAppData.cast::<sqlite3_vfs>();
         let Some(open) = (*inner_vfs).xOpen else { return ffi::SQLITE_MISUSE };
+        let name = path.as_ref().and_then(|_| system::convert_sqlite_path(CStr::from_ptr(path)));
+        file.write(sqlite3_file { pMethods: ptr::null() });
+        // On Unix, SQLite gives a WAL the mode of its database. On Windows it would inherit the
+        // permissions of the directory, which the user may have created.
+        if let Some(name) = name.filter(|_| cfg!(windows) && flags & ffi::SQLITE_OPEN_CREATE != 0)
+            && system::create_private_file(name).is_err()
+            && !name.exists()
+        {
+            return ffi::SQLITE_CANTOPEN;
+        }
         if flags & ffi::SQLITE_OPEN_WAL == 0 {
             return open(inner_vfs, path, file, flags, output_flags);
         }
-        file.write(sqlite3_file { pMethods: ptr::null() });
+        let Some(name) = name else { return ffi::SQLITE_CANTOPEN };
         let status = open(inner_vfs, path, get_inner_file(file), flags, output_flags);
         if status == ffi::SQLITE_OK {
-            let path = Path::new(OsStr::from_bytes(CStr::from_ptr(path).to_bytes()));
-            file.cast::<WalFile>().write(WalFile::new(path));
+            file.cast::<WalFile>().write(WalFile::new(name));
         }
         status
     }
@@ -172,6 +182,9 @@ unsafe extern "C" fn close_wal(file: *mut sqlite3_file) -> c_int {
 #[cfg(test)]
 #[cfg(target_os = "linux")]
 mod tests {
+    use std::ffi::OsStr;
+    use std::os::unix::ffi::OsStrExt;
+
     use rusqlite::{Connection, OpenFlags};
 
     use super::*;
