@@ -37,7 +37,7 @@ pub struct RelayConfig {
     #[serde(default)]
     pub limits: Limits,
     /// What `wss` needs. Every socket accepts a plain WebSocket without it.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default)]
     pub websocket: WebSocketConfig,
 }
 
@@ -61,10 +61,6 @@ pub struct CertificateFiles {
     pub chain_file: PathBuf,
     /// Its private key.
     pub key_file: PathBuf,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 /// Quotas and tuning.
