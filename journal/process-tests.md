@@ -70,6 +70,9 @@ device's kill and its restart, while the harness ran a copy of the store to read
 **`device_on_a_disk_that_another_program_fills_…` hangs under load.** It failed one run of `.ci/run` on a busy machine. Run 48 or 56 at a time, it hung 3 times at `c9b8117f` and twice at `b06c1550`; 24 or 32 at a time, in none of 104.
 Two hung devices had 3.3 MiB free beside their reserve, had stored under a quarter of the 2 MiB file, and reported a full disk. My guess is that a busy device commits larger batches, of which one is refused,
 and that it then waits for more space than the rest needs. `8ec59394` was not tried. The test is unchanged.
+The code agrees: after a refusal the downloads waited for space for the whole refused batch, four times over, and nothing frees space on such a disk. A refused batch is now committed again in parts of 64 KiB,
+and the wait is for one part. `backlog_arrives_although_the_store_refuses_a_whole_batch` hangs without that.
 
 **`scale/short_connections_never_expire_orphans` fails,** in three of three runs and with `--control`, and passes at `8ec59394`. The orphans are still requested, but have not expired after nine imitated days.
-The script adds 30 minutes to the clock at a time, which the single suspension detector probably takes for a suspension. That was not shown.
+The script adds 30 minutes to the clock at a time, which the single suspension detector takes for a suspension: the process has missed its timeout by that long. That is right, since a stopped process is not connected,
+so the script can no longer imitate connected time. Steps short enough would need about 200,000 messages. It is deleted, and `short_connections_count_toward_a_backoff_and_each_expedites_the_requests` tests the same bug on a virtual clock.

@@ -13,4 +13,4 @@ would have shortened that connection's first delays, such as the one before a re
 
 **Cost.** One commit per five minutes and per disconnection, while something is missing. A device whose process never runs for five minutes, and is killed while connected, still makes no progress.
 
-**Tests.** `short_connections_count_toward_a_backoff_and_each_expedites_the_requests`, `repro/scale/short_connections_never_expire_orphans`.
+**Tests.** `short_connections_count_toward_a_backoff_and_each_expedites_the_requests`.

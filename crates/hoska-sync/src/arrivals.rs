@@ -14,13 +14,16 @@ use hoska_base::{Error, ErrorCategory};
 
 /// About 64 of the largest files. Beyond that, each chunk is downloaded once more.
 const MAX_CHUNK_ID_COUNT: usize = 1 << 16;
+/// A refused batch is committed again in parts that end at this length, so that what a store takes
+/// does not depend on how many events have arrived together.
+const PART_LENGTH: usize = 64 << 10;
 
 /// The downloads that wait for space.
 #[derive(Default)]
 pub(super) struct RefusedDownloads {
     /// When to measure the space, or `None` if nothing waits.
     measurement_time: Option<Time>,
-    /// The bytes of the longest commit that has been refused during this wait.
+    /// The bytes of the longest part that has been refused during this wait.
     max_length: usize,
     /// The refused chunks that have not been requested since.
     chunk_ids: BTreeSet<ShortId>,
@@ -37,14 +40,28 @@ impl RefusedDownloads {
         receive: fn(&mut R, Vec<Envelope>) -> Result<(), Error>,
         now: Time,
     ) -> Result<Option<Error>, Error> {
-        let length = arrivals.iter().map(|envelope| envelope.bytes().len()).sum();
-        let events =
-            Vec::from_iter(arrivals.iter().map(|it| (it.id(), it.topic(), it.header().class)));
-        let Err(error) = receive(store, arrivals) else { return Ok(None) };
-        if error.category() != ErrorCategory::StorageFull {
-            return Err(error);
-        }
-        let ids = events.iter().map(|(id, ..)| id.to_short()).collect();
+        let Some(error) = separate_refusal(receive(store, arrivals.clone()))? else {
+            return Ok(None);
+        };
+        let mut remaining = arrivals.as_slice();
+        let (error, length) = loop {
+            let mut length = 0;
+            let count = remaining.iter().position(|envelope| {
+                length += envelope.bytes().len();
+                length >= PART_LENGTH
+            });
+            let (part, rest) = remaining.split_at(count.map_or(remaining.len(), |index| index + 1));
+            if part.len() == arrivals.len() {
+                break (error, length);
+            }
+            match separate_refusal(receive(store, part.to_vec()))? {
+                Some(error) => break (error, length),
+                None if rest.is_empty() => return Ok(None),
+                None => remaining = rest,
+            }
+        };
+        let events = remaining.iter().map(|it| (it.id(), it.topic(), it.header().class));
+        let ids = remaining.iter().map(|envelope| envelope.id().to_short()).collect();
         let unknown_ids = BTreeSet::from_iter(store.filter_unknown(ids)?);
         self.measurement_time.get_or_insert(now + STORE_RETRY_DELAY);
         self.max_length = self.max_length.max(length);
@@ -96,5 +113,13 @@ impl RefusedDownloads {
 
     pub fn get_deadline(&self) -> Option<Time> {
         self.measurement_time
+    }
+}
+
+/// Returns the error of a full store as a value.
+fn separate_refusal(result: Result<(), Error>) -> Result<Option<Error>, Error> {
+    match result {
+        Err(error) if error.category() == ErrorCategory::StorageFull => Ok(Some(error)),
+        result => result.map(|()| None),
     }
 }

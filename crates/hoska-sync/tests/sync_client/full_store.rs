@@ -1,4 +1,4 @@
-//! Imports on a device whose store is full.
+//! Imports and downloads on a device whose store is full.
 
 use std::time::Duration;
 
@@ -31,4 +31,14 @@ fn import_without_messages_is_released_although_rounds_of_messages_were_suspende
     world.run_until(PROMISE, |world| {
         !world.devices[device].store.topics.contains_key(&import.topic)
     });
+}
+
+#[test]
+fn backlog_arrives_although_the_store_refuses_a_whole_batch() {
+    let (mut world, mut history) = (World::new(3), History::new(1, 0));
+    (0..200).for_each(|_| _ = history.add_long_message(4000));
+    world.add_sender(&history);
+    let device = world.add_device(LinkProfile::new(2, 1_000_000, 1_000_000), &[history.topic]);
+    world.get_store(device).max_commit_length = 80 << 10;
+    world.wait_for_history(device, &history, PROMISE);
 }

@@ -22,6 +22,8 @@ pub struct MemoryStore {
     /// Set by the world before each step.
     pub now: Time,
     pub is_disk_full: bool,
+    /// A commit needs temporary space, so a nearly full disk refuses a longer one than this.
+    pub max_commit_length: usize,
     /// Each event with the time at which it was stored.
     pub events: BTreeMap<EventId, (Envelope, Time)>,
     pub duplicate_count: usize,
@@ -61,6 +63,7 @@ impl MemoryStore {
         Self {
             now: Time::ZERO,
             is_disk_full: false,
+            max_commit_length: usize::MAX,
             events: BTreeMap::new(),
             duplicate_count: 0,
             unsaved: BTreeMap::new(),
@@ -368,13 +371,15 @@ impl SyncStore for MemoryStore {
     }
 
     fn receive(&mut self, envelopes: Vec<Envelope>) -> Result<(), Error> {
-        self.check_space()?;
+        if self.lacks_space(envelopes.iter().map(|envelope| envelope.bytes().len()).sum()) {
+            return Err(Error::QuotaExceeded { name: "disk", limit: 0 });
+        }
         self.store_events(&envelopes);
         Ok(())
     }
 
-    fn lacks_space(&self, _: usize) -> bool {
-        self.is_disk_full
+    fn lacks_space(&self, length: usize) -> bool {
+        self.is_disk_full || length > self.max_commit_length
     }
 
     fn list_uploads(
