@@ -149,3 +149,11 @@ The authors of those changes ran about 10,000 unused seeds on their own builds, 
 
 **1,500 seeds of each of the six kinds,** from 140,000,000 on, ran on `04909c0c`. None showed a leak or a loss. 5140000817 is above. Five were late, and were not traced: 140000044 by 21.7 s, 3140000151 by 7.5 s, and
 2140000564, 2140001189 and 4140001093 by about 2 s.
+
+### The three open violations, traced
+
+| Seed | Cause | Change |
+|---|---|---|
+| 5140000817 | My guess of a missing mark was wrong. An offline device revokes two siblings 1.5 s apart, and exports one event with a cutoff and a time for each. The model took the first time for both, and so expected a mark on a message that was saved before its author's revocation. The protocol says that a time belongs to the cutoff before it. | The model |
+| 5120000285 | The admin had two grants. A device always acted with the most senior one, which was concurrent with the removal of the creator and so could not answer it. | A grant of a returned creator uses the authority that answers the most removals. |
+| 3121000099 | A reset reactivated a device after its user had left. No member gives keys to a former member, the reports came from a member that the device could not know, and only siblings that the reset excludes shared their control keys. | A sibling also shares them for a group in which the user is no member. |

@@ -88,7 +88,10 @@ impl Transaction<'_> {
         }
         if result == Ok(true) {
             let own_device = self.memory.secrets.id();
-            if merged.is_live(own_device) != previous.log.is_live(own_device) {
+            // A reset can also reactivate a sibling, which needs the keys of former groups.
+            if merged.is_live(own_device) != previous.log.is_live(own_device)
+                || merged.generation() != previous.log.generation()
+            {
                 self.changed_groups
                     .extend(self.groups.list_epoch_ranges()?.into_iter().map(|(topic, _)| topic));
             }

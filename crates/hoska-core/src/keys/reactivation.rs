@@ -130,15 +130,16 @@ impl Transaction<'_> {
         }))
     }
 
-    /// If a reset has excluded this device, sends the control keys of the heads of `group` to the former
-    /// devices of the group that the reset keeps. No other device may be able to open their exclusion.
+    /// If a reset has excluded this device or its user is no member, sends the control keys of the heads
+    /// of `group` to the former devices of the group that the reset keeps. No other device may do so.
     pub(crate) fn share_keys_with_reactivated_siblings(
         &mut self,
         group: &Group,
     ) -> Result<(), Error> {
         let signer = self.get_signer()?;
         let log = &signer.contact.log;
-        if !self.memory.is_revoked()
+        let is_member = group.get_current_view().find_member(log.user_id()).is_some();
+        if (is_member && !self.memory.is_revoked())
             || group
                 .get_user_log(log.user_id())
                 .is_none_or(|it| it.generation() >= log.generation())
@@ -147,7 +148,7 @@ impl Transaction<'_> {
         }
         let views = self.list_head_key_views(group)?;
         let devices = group.list_linked_devices(log.user_id()).into_iter();
-        for device in devices.filter(|device| log.is_live(device.id)) {
+        for device in devices.filter(|it| log.is_live(it.id) && it.id != signer.secrets.id()) {
             let (sibling, mut keys) =
                 (Author { user: log.user_id(), device: device.id }, Vec::new());
             for key in views.iter().filter(|key| key.view.find_index(sibling).is_none()) {

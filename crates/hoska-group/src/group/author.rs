@@ -167,9 +167,14 @@ impl Group {
         if self.is_admin(admin) && !restorations.iter().all(|it| self.can_restore(admin, it)) {
             return Err(AuthorError::CannotRestore);
         }
+        let readmitting_authority =
+            is_granted(self.get_creator()).then(|| self.find_readmitting_authority(admin)).flatten();
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);
-        transaction.append_membership(|_, authority| Operation::Grant { authority, grants })?;
+        transaction.append_membership(|_, authority| Operation::Grant {
+            authority: readmitting_authority.unwrap_or(authority),
+            grants,
+        })?;
         if !restorations.is_empty() {
             transaction.append_amendments(&restorations)?;
         }

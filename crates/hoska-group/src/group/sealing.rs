@@ -57,6 +57,15 @@ impl Group {
             .can_readmit_creator(user, removal_ids)
     }
 
+    /// Returns the authority with which `user` grants the creator, if that must answer a removal.
+    pub(super) fn find_readmitting_authority(&self, user: UserId) -> Option<EventId> {
+        if !self.may_have_reverted_removals() {
+            return None;
+        }
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
+            .find_readmitting_authority(user)
+    }
+
     /// Lists the dropped users whom the pending ratifications can make members again, by ID.
     pub fn list_undecided_users(&self) -> &[UserId] {
         &self.get_sealing_state().undecided_users

@@ -4,6 +4,7 @@ use hoska_wire::EventId;
 
 use super::Evaluation;
 use super::change_log::{CREATE_INDEX, ChangeIndex};
+use crate::Role;
 use crate::identity::UserId;
 
 /// Another user's removal of the creator, which no grant has answered.
@@ -48,9 +49,24 @@ impl Evaluation<'_> {
         let change_log = self.change_log;
         let mut removals = removal_ids.iter().filter_map(|id| change_log.change_indices.get(id));
         user != change_log.get_creator()
-            && self.find_admin_grant(user).is_some_and(|grant| {
-                removals.all(|&removal| self.is_independent_of_creator(grant.change, removal))
+            && self.find_readmitting_authority(user).is_some_and(|id| {
+                let grant = change_log.change_indices[&id];
+                removals.all(|&removal| self.is_independent_of_creator(grant, removal))
             })
+    }
+
+    /// Returns the authority with which `user` grants the creator: its most senior admin grant among
+    /// those that answer the most removals of the creator.
+    pub(crate) fn find_readmitting_authority(&mut self, user: UserId) -> Option<EventId> {
+        let (change_log, removals) = (self.change_log, self.list_creator_removals());
+        let grants = self.list_live_grants(user).into_iter();
+        let count_unanswered = |grant: ChangeIndex| {
+            let removals = removals.iter().map(|removal| change_log.change_indices[&removal.id]);
+            removals.filter(|&removal| !self.is_independent_of_creator(grant, removal)).count()
+        };
+        (grants.filter(|grant| self.get_role(user, grant) == Role::Admin))
+            .min_by_key(|grant| count_unanswered(grant.change))
+            .map(|grant| change_log.changes[grant.change].id)
     }
 
     /// Lists the `non_members` who would be members if the exclusions that await a ratification

@@ -260,7 +260,9 @@ impl History {
                     && exclusions.contains(&exclusion)
                     && carriers.iter().any(|&carrier| self.precedes(carrier, event)) =>
             {
-                let mut items = self.get_control(event).operation.list_amendments().iter();
+                let items = self.get_control(event).operation.list_amendments().iter();
+                // An event can have a cutoff and a time for each exclusion of the user.
+                let mut items = items.skip_while(|other| !std::ptr::eq(*other, item));
                 let time = items.find_map(|item| match *item {
                     Amendment::CutoffTime { user: target, unix_seconds } if target == user => {
                         Some(unix_seconds)
