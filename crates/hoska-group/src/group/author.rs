@@ -167,8 +167,9 @@ impl Group {
         if self.is_admin(admin) && !restorations.iter().all(|it| self.can_restore(admin, it)) {
             return Err(AuthorError::CannotRestore);
         }
-        let readmitting_authority =
-            is_granted(self.get_creator()).then(|| self.find_readmitting_authority(admin)).flatten();
+        let readmitting_authority = is_granted(self.get_creator())
+            .then(|| self.find_readmitting_authority(admin))
+            .flatten();
         let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
         let mut transaction = Transaction::new(self.clone(), local, rng);
         transaction.append_membership(|_, authority| Operation::Grant {
