@@ -259,14 +259,22 @@ impl Engine {
         self.memory.groups_with_work.contains(&topic) && self.memory.is_followed(topic)
     }
 
-    /// Returns whether a cascade, sealable drafts or a rotation remain. It does no I/O.
+    /// Returns whether a cascade, sealable drafts, a rotation or an audit of wraps remain. It does no I/O.
     pub fn has_pending_work(&self) -> bool {
+        self.has_pending_batches() || self.has_wrap_audits()
+    }
+
+    /// Like [`Self::has_pending_work`], without the audits, which must not delay an upload.
+    fn has_pending_batches(&self) -> bool {
         self.gate.get_counts().pending > 0
             || self.memory.groups_with_work.iter().any(|&topic| self.memory.is_synced(topic))
     }
 
     /// Commits one bounded batch of pending work.
     pub fn run_pending_work(&mut self) -> Result<(), Error> {
+        if self.has_wrap_audits() && !self.has_pending_batches() {
+            return self.advance_wrap_audit();
+        }
         self.tune_store(0)?;
         // Separate transactions, so that a group that cannot seal never rolls back a cascade.
         match self.gate.get_counts().pending {
@@ -349,6 +357,7 @@ impl Engine {
             transaction.repeat_all_grant_lookups()?;
             transaction.load_recovery_inbox()?;
             transaction.reevaluate_after_upgrade()?;
+            transaction.wrap_audits.find_queued_key()?;
             transaction.load_group_work()
         })?;
         if engine.migration == Migration::Opening {

@@ -17,6 +17,7 @@ use crate::groups::invitations::Invitations;
 use crate::groups::keyring::Keyring;
 use crate::groups::revocations::UserLogs;
 use crate::groups::state::Groups;
+use crate::groups::wrap_audits::WrapAudits;
 use crate::memory::Memory;
 use crate::messages::acknowledgments::AcknowledgmentQueue;
 use crate::messages::duplicates::Block;
@@ -39,6 +40,7 @@ pub struct Transaction<'a> {
     pub retention: Retention<'a>,
     pub groups: Groups<'a>,
     pub keyring: Keyring<'a>,
+    pub wrap_audits: WrapAudits<'a>,
     pub user_logs: UserLogs<'a>,
     pub invitations: Invitations<'a>,
     pub operations: Operations<'a>,
@@ -80,6 +82,7 @@ impl<'a> Transaction<'a> {
             retention: Retention::new(*gate),
             groups: Groups::new(*gate, &mut caches.states),
             keyring: Keyring::new(*gate, &mut caches.keys),
+            wrap_audits: WrapAudits::new(*gate, &mut caches.audits),
             user_logs: UserLogs::new(*gate, &mut caches.logs),
             invitations: Invitations::new(*gate),
             operations: Operations::new(*gate),

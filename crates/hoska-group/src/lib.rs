@@ -41,7 +41,7 @@ pub use control::{
     ControlEvent, GroupInfo, MAX_MEMBERS, MAX_NAME_LENGTH, Removal, Role, authenticate_unsupported,
 };
 pub use crypto::invitation::{InvitingKey, open_invitation};
-pub use crypto::{ContentKey, ControlKey, Secret, rebuild_wraps, unwrap_secret};
+pub use crypto::{ContentKey, ControlKey, Secret, WrapAudit, rebuild_wraps, unwrap_secret};
 pub use description::Action;
 pub use error::{AuthorError, Rejection};
 pub use extension::{EXTENSION_LEVEL, Extension};

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 /// The scripts at index `n` turn version `n` into version `n + 1`. A new store runs them all, so
 /// it has exactly the schema of a migrated one.
-const MIGRATIONS: [&[&str]; 8] = [
+const MIGRATIONS: [&[&str]; 9] = [
     &[hoska_gate::SCHEMA, include_str!("schema/v1.sql")],
     &[
         include_str!("schema/v2/membership.sql"),
@@ -42,6 +42,7 @@ const MIGRATIONS: [&[&str]; 8] = [
         include_str!("schema/v7/sealing.sql"),
     ],
     &[include_str!("schema/v8/sealing.sql")],
+    &[include_str!("schema/v9/keys.sql")],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

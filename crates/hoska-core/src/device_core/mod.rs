@@ -60,6 +60,7 @@ pub struct DeviceCore {
     call_budget: Duration,
     work_budget: WorkBudget,
     work_retry_time: Time,
+    audit_retry_time: Time,
     reported_sequence: Sequence,
     /// When the next iteration is due, unless a command or input precedes it.
     deadline: Option<Time>,
@@ -115,6 +116,7 @@ impl DeviceCore {
             call_budget: Duration::ZERO,
             work_budget: options.work_budget,
             work_retry_time: Time::ZERO,
+            audit_retry_time: Time::ZERO,
             reported_sequence: engine.get_feed_sequence(),
             deadline: Some(Time::ZERO),
             engine,
@@ -272,7 +274,23 @@ impl DeviceCore {
     }
 
     fn get_work_time(&self) -> Option<Time> {
-        self.engine.has_pending_work().then_some(self.work_retry_time)
+        self.engine.has_pending_batches().then_some(self.work_retry_time)
+    }
+
+    fn get_audit_time(&self) -> Option<Time> {
+        self.engine.has_wrap_audits().then_some(self.audit_retry_time)
+    }
+
+    /// Runs after the iteration's uploads have left, so an audit overlaps with their round trip.
+    /// Returns whether the sync protocols need a step for what it has queued.
+    fn advance_wrap_audit(&mut self) -> bool {
+        let now = self.clock.get_time();
+        let is_due = self.get_audit_time().is_some_and(|time| time <= now);
+        if is_due && let Err(error) = self.engine.advance_wrap_audit() {
+            tracing::warn!(%error, "an audit of wraps failed and will be retried");
+            self.audit_retry_time = now + WORK_RETRY_DELAY;
+        }
+        is_due
     }
 
     fn is_work_due(&self, now: Time) -> bool {
@@ -347,13 +365,14 @@ impl DeviceCore {
 
     /// `start_sequence` is the end of the feed before the step of the relay protocol.
     fn finish_iteration(&mut self, start_sequence: Sequence) {
-        let do_peers_need_step = self.update_peers(start_sequence);
+        let needs_step = self.advance_wrap_audit() | self.update_peers(start_sequence);
         self.report_progress(self.clock.get_time());
         let deadlines = [
-            do_peers_need_step.then_some(Time::ZERO),
+            needs_step.then_some(Time::ZERO),
             self.client.get_deadline(),
             self.peers.as_ref().and_then(Peers::get_deadline),
             self.get_work_time(),
+            self.get_audit_time(),
             self.delayed_replies.get_deadline(),
         ];
         self.deadline = deadlines.into_iter().flatten().min();

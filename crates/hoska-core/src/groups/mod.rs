@@ -7,6 +7,7 @@ mod revocation_order;
 pub(crate) mod revocations;
 pub(crate) mod state;
 pub(crate) mod unopened_events;
+pub(crate) mod wrap_audits;
 
 /// The part of this layer's state that outlasts a transaction.
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct GroupCaches {
     pub states: state::StateCache,
     pub keys: keyring::KeyCache,
     pub logs: revocations::LogCache,
+    pub audits: wrap_audits::AuditState,
 }
 
 impl GroupCaches {
@@ -22,5 +24,6 @@ impl GroupCaches {
         self.states.clear();
         self.keys.clear();
         self.logs.clear();
+        self.audits.may_have_audits = true;
     }
 }

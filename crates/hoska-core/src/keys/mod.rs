@@ -6,3 +6,4 @@ pub(crate) mod key_requests;
 pub(crate) mod reactivation;
 pub(crate) mod rotation;
 pub(crate) mod unopened_keys;
+pub(crate) mod wrap_repair;

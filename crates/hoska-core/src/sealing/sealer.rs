@@ -117,10 +117,14 @@ impl Transaction<'_> {
             }
             self.rotate_before_message(topic)?;
         }
-        let mut key_id = self.apply_send_rule(topic, parent_key, previous.as_ref())?;
+        // Without relays, no round trip hides the audit, and nothing would carry a repair.
+        let defers_audit = !sealer.permit.is_unsynced()
+            && self.wrap_audits.can_defer(&*self.groups.get_joined_group(topic)?);
+        let mut key_id =
+            self.apply_send_rule(topic, parent_key, previous.as_ref(), defers_audit)?;
         if key_id.is_none() {
             self.rotate_key(topic, parent_key)?;
-            key_id = self.apply_send_rule(topic, parent_key, None)?;
+            key_id = self.apply_send_rule(topic, parent_key, None, defers_audit)?;
         }
         if let Some(current) = previous.take_if(|current| Some(current.key.view.id) == key_id) {
             return Ok(current);
@@ -132,6 +136,11 @@ impl Transaction<'_> {
                 "no key satisfies the send rule after a rotation".into(),
             ));
         };
+        if defers_audit {
+            let (group, signer) = (self.groups.get_joined_group(topic)?, self.get_signer()?);
+            let local = signer.as_local().to_author();
+            self.wrap_audits.defer_audit(&group, local, (key.view.id, &key.secret))?;
+        }
         let buckets = self.buckets.list_buckets(topic, &MESSAGE_CLASSES, key.view.epoch)?;
         Ok(CurrentKey {
             message_count: self.buckets.count_messages(topic, key.view.epoch, key.view.id)?,
@@ -146,6 +155,7 @@ impl Transaction<'_> {
         topic: Topic,
         parent_key: Option<EventId>,
         current: Option<&CurrentKey>,
+        skips_audit: bool,
     ) -> Result<Option<EventId>, Error> {
         let signer = self.get_signer()?;
         let group =
@@ -154,9 +164,16 @@ impl Transaction<'_> {
         let mut failure = None;
         let selection = group.select_key(local, parent_key, |key_id| match current {
             Some(CurrentKey { key, message_count, .. }) if key.view.id == key_id => {
-                Some(KeyUsage { secret: key.secret.clone(), message_count: *message_count })
+                Some(KeyUsage {
+                    secret: key.secret.clone(),
+                    message_count: *message_count,
+                    skips_audit,
+                })
             }
-            _ => self.find_usage(&group, key_id).map_err(|error| failure = Some(error)).ok()?,
+            _ => self
+                .find_usage(&group, key_id, skips_audit)
+                .map_err(|error| failure = Some(error))
+                .ok()?,
         })?;
         match (failure, selection) {
             (Some(error), _) => Err(error),
@@ -165,7 +182,12 @@ impl Transaction<'_> {
         }
     }
 
-    fn find_usage(&mut self, group: &Group, key_id: EventId) -> Result<Option<KeyUsage>, Error> {
+    fn find_usage(
+        &mut self,
+        group: &Group,
+        key_id: EventId,
+        skips_audit: bool,
+    ) -> Result<Option<KeyUsage>, Error> {
         let Some((secret, epoch)) = self.keyring.find_secret(key_id)?.zip(group.get_epoch(key_id))
         else {
             return Ok(None);
@@ -173,6 +195,7 @@ impl Transaction<'_> {
         Ok(Some(KeyUsage {
             secret,
             message_count: self.buckets.count_messages(group.id(), epoch, key_id)?,
+            skips_audit,
         }))
     }
 

@@ -29,3 +29,4 @@ mod status;
 mod store;
 mod store_faults;
 mod support;
+mod wrap_audits;

@@ -8,7 +8,7 @@ mod keys;
 pub(crate) mod wraps;
 
 pub use keys::{ContentKey, ControlKey, Secret};
-pub use wraps::{rebuild_wraps, unwrap_secret};
+pub use wraps::{WrapAudit, rebuild_wraps, unwrap_secret};
 
 /// Hashes the concatenation of `parts` for the purpose that `context` names.
 pub(crate) use hoska_wire::signature::hash_for_signing as derive_hash;

@@ -1,15 +1,12 @@
 //! The send rule: which key a device may seal under, and when it rotates instead.
 
 use hoska_wire::EventId;
-use hoska_wire::envelope::hash_wraps;
 
 use super::Group;
 use super::dag::{Node, NodeKind};
-use super::frontier::CandidateKey;
-use crate::crypto::wraps::compute_wraps;
-use crate::crypto::{Secret, derive_prefix};
+use crate::crypto::{Secret, WrapAudit, derive_prefix};
 use crate::error::{AuthorError, Rejection};
-use crate::identity::{DeviceId, LocalDevice};
+use crate::identity::{Author, DeviceId, LocalDevice};
 use crate::membership::{Evaluation, KeyView};
 
 /// A device never seals under a key once it has seen this many messages under it.
@@ -37,6 +34,8 @@ pub struct KeyUsage {
     pub secret: Secret,
     /// The number of messages that the device has seen under the key, its own included.
     pub message_count: u32,
+    /// The caller runs the key's [`WrapAudit`] itself, before it reports a message under it as saved.
+    pub skips_audit: bool,
 }
 
 /// The result of the send rule.
@@ -86,9 +85,12 @@ impl Group {
             }
             let key = self.build_key_view(candidate.index);
             let is_invited = || self.list_uninvited(&[candidate.index], &key.view).is_empty();
-            let audit = || self.audit_wraps(candidate, &key, local, &usage.secret);
+            let audit = || {
+                let audit = self.start_wrap_audit(local.to_author(), id, &usage.secret);
+                audit.is_none_or(|mut audit| audit.advance(usize::MAX) == Some(true))
+            };
             if (local.defers_invitations || *candidate.has_invited_roster.get_or_init(is_invited))
-                && *candidate.has_passed_audit.get_or_init(audit)
+                && (usage.skips_audit || *candidate.has_passed_audit.get_or_init(audit))
             {
                 return Ok(KeySelection::Use(key));
             }
@@ -163,21 +165,16 @@ impl Group {
         !keys.is_empty() && keys.iter().all(|key| self.follows(self.dag[key.index].id, event))
     }
 
-    /// Returns false if the author of a key gave some device a bad wrap. Messages
-    /// under such a key could become unreadable once their sender is gone.
-    fn audit_wraps(
+    /// Returns the audit of the applied key `key_id`, or `None` if `local` has made its wraps itself.
+    pub fn start_wrap_audit(
         &self,
-        candidate: &CandidateKey,
-        key: &KeyView,
-        local: LocalDevice,
+        local: Author,
+        key_id: EventId,
         secret: &Secret,
-    ) -> bool {
-        let node = &self.dag[candidate.index];
-        if *node.author == local.to_author() {
-            return true;
-        }
-        let expected = hash_wraps(&compute_wraps(self.id, &key.view, secret));
-        matches!(node.kind, NodeKind::Key { wraps_hash, .. } if wraps_hash == expected)
+    ) -> Option<WrapAudit> {
+        let index = self.dag.find_key(key_id).filter(|&it| *self.dag[it].author != local)?;
+        let NodeKind::Key { wraps_hash, .. } = self.dag[index].kind else { return None };
+        Some(WrapAudit::new(self.build_key_view(index), secret.clone(), wraps_hash))
     }
 }
 

@@ -222,7 +222,8 @@ impl Device {
     ) -> Result<Option<KeyView>, AuthorError> {
         let get_usage = |key_id| {
             let message_count = self.message_counts.get(&key_id).copied().unwrap_or(0);
-            Some(KeyUsage { secret: self.key_secrets.get(&key_id)?.clone(), message_count })
+            let secret = self.key_secrets.get(&key_id)?.clone();
+            Some(KeyUsage { secret, message_count, skips_audit: false })
         };
         Ok(match self.group().select_key(self.local(), parent_key, get_usage)? {
             KeySelection::Use(key) => Some(key),

@@ -76,7 +76,13 @@ fn only_a_deferring_member_seals_under_a_key_that_has_deferred_an_invitation() {
     assert_eq!(open_notice(&authored.invitations[0], &carol.secrets).unwrap().notice, notice);
     bob.pull(&alice);
     assert_eq!([alice.find_send_key(), bob.find_send_key()], [None, None]);
-    let get_usage = |id| Some(KeyUsage { secret: bob.key_secrets[&id].clone(), message_count: 0 });
+    let get_usage = |id| {
+        Some(KeyUsage {
+            secret: bob.key_secrets[&id].clone(),
+            message_count: 0,
+            skips_audit: false,
+        })
+    };
     let selection = bob.group().select_key(bob.local().with_deferral(true), None, get_usage);
     assert!(matches!(selection, Ok(KeySelection::Use(key)) if key.id == authored.secrets[0].0));
 

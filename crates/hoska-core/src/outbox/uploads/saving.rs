@@ -14,6 +14,7 @@ use hoska_wire::placement::SAVED_RECEIPT_COUNT;
 use hoska_wire::{EventId, RelayId, Topic, codec};
 
 use super::Uploads;
+use crate::groups::wrap_audits::has_unaudited_keys;
 use crate::outbox::deferred_events::DeferredEvents;
 use crate::outbox::operations::Operations;
 use hoska_base::Error;
@@ -70,7 +71,7 @@ impl Uploads<'_> {
         if relays.len() < SAVED_RECEIPT_COUNT {
             return self.repeat_missing_uploads(&receipts, latest_signers);
         }
-        let is_waiting = self.has_required_uploads(topic)?;
+        let is_waiting = self.has_prerequisites(topic)?;
         if is_waiting {
             let insert = "INSERT OR IGNORE INTO groups_awaiting_uploads VALUES (?)";
             self.tables.execute(insert, [topic.0])?;
@@ -91,7 +92,7 @@ impl Uploads<'_> {
         let topics = self.tables.query_all(query, [], |row| row.get(0).map(Topic))?;
         self.state.may_have_waiting_groups = !topics.is_empty();
         for topic in topics {
-            if self.has_required_uploads(topic)? {
+            if self.has_prerequisites(topic)? {
                 continue;
             }
             self.tables
@@ -161,6 +162,11 @@ impl Uploads<'_> {
         let update = "UPDATE uploads SET relays = NULL, receipt_seconds = NULL WHERE position = ?";
         self.tables.execute(update, [position])?;
         self.repeat_upload(position)
+    }
+
+    /// Returns whether a recipient might be unable to find or read a message of `topic` that relays have.
+    fn has_prerequisites(&self, topic: Topic) -> Result<bool, Error> {
+        Ok(self.has_required_uploads(topic)? || has_unaudited_keys(&self.tables, topic)?)
     }
 
     /// Returns whether this device has an unsaved link, or control event or invitation of the group.
