@@ -8,6 +8,8 @@ use hoska_base::Error;
 use hoska_base::platform::{File, FileSystem, Metadata, OpenMode, Platform};
 use rusqlite::{Connection, OpenFlags};
 
+use crate::vfs_file::VfsFile;
+
 /// Opens the files of one directory by name. On a platform without a file system, only databases exist.
 #[derive(Clone)]
 pub struct DataDirectory {
@@ -93,6 +95,11 @@ impl DataDirectory {
             OpenFlags::default(),
             self.platform.get_vfs_name(),
         )
+    }
+
+    /// Opens or creates a plain file through the platform's VFS.
+    pub(crate) fn open_vfs_file(&self, name: &str) -> Result<VfsFile, Error> {
+        VfsFile::open(self.platform.get_vfs_name(), &self.get_database_path(name))
     }
 
     /// Opens a database that must not change meanwhile. The connection ignores its WAL and takes no

@@ -7,6 +7,7 @@ pub mod redo_log;
 pub mod reserve;
 pub mod schema;
 pub mod sqlite;
+mod vfs_file;
 
 pub use directory::DataDirectory;
 use hoska_base::Error;

@@ -16,8 +16,8 @@ use hoska_store::database::{FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME};
 use hoska_store::redo_log;
 
 /// The files of a store that is not encrypted.
-const STORE_FILE_NAMES: [&str; 5] =
-    [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME, redo_log::FILE_NAME, redo_log::WAL_FILE_NAME];
+const STORE_FILE_NAMES: [&str; 4] =
+    [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME, redo_log::FILE_NAME];
 
 impl Engine {
     /// Creates a store in `directory` from the directory `backup`, both on the platform of
@@ -74,7 +74,7 @@ fn stage_plaintext(
     staging: &DataDirectory,
     environment: Environment,
 ) -> Result<Engine, Error> {
-    for name in STORE_FILE_NAMES {
+    for name in STORE_FILE_NAMES.into_iter().chain(redo_log::LEGACY_FILE_NAMES) {
         let path = backup.path().join(name);
         match backup.open_file(name, OpenMode::Read) {
             Ok(file) => copy_file(file, &path, staging, name)?,

@@ -117,8 +117,11 @@ fn closed_store_does_not_need_its_log_and_a_new_store_ignores_it() {
     let (mut bob, group, envelopes) = prepare_messages(build_messages(1));
     bob.receive(envelopes).unwrap();
     let (directory, new_directory) = (bob.close(), tempfile::tempdir().unwrap());
-    std::fs::rename(directory.path().join("redo.db"), new_directory.path().join("redo.db"))
-        .unwrap();
+    std::fs::rename(
+        directory.path().join("device.db-redo"),
+        new_directory.path().join("device.db-redo"),
+    )
+    .unwrap();
 
     let mut reopened = Engine::open(directory.path(), build_environment("")).unwrap();
     assert_eq!(reopened.get_group(group).unwrap().summary.unread_count, 1);
@@ -138,7 +141,11 @@ fn backup_opens_beside_a_newer_redo_log_of_its_device() {
     bob.receive(envelopes[1..2].to_vec()).unwrap();
     // This record has an urgent duplicate, which is new to the backup and so is acknowledged there.
     bob.receive(envelopes[1..].to_vec()).unwrap();
-    std::fs::rename(bob.close().path().join("redo.db"), backup.path().join("redo.db")).unwrap();
+    std::fs::rename(
+        bob.close().path().join("device.db-redo"),
+        backup.path().join("device.db-redo"),
+    )
+    .unwrap();
 
     let mut restored = Engine::open(backup.path(), build_environment("restored")).unwrap();
     assert_eq!(restored.get_group(group).unwrap().summary.unread_count, 3);

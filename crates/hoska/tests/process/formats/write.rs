@@ -193,7 +193,7 @@ fn write_unclean_store(store: &Path, source: &Client, destination: &Path) {
     while engine.prepare_export().unwrap() {}
     engine.receive(vec![last_message]).unwrap();
     copy_without_logs(store, destination);
-    assert_ne!(fs::metadata(destination.join("redo.db-wal")).unwrap().len(), 0);
+    assert_ne!(fs::metadata(destination.join("device.db-redo")).unwrap().len(), 0);
 }
 
 fn copy_without_logs(source: &Path, destination: &Path) {
