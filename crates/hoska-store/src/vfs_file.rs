@@ -108,7 +108,7 @@ impl VfsFile {
 
 impl Drop for VfsFile {
     fn drop(&mut self) {
-        call!(self, xClose());
+        _ = call!(self, xClose());
         // SAFETY: the name is from `sqlite3_create_filename`, and the file is closed.
         unsafe { ffi::sqlite3_free_filename(self.name) }
     }
