@@ -26,7 +26,7 @@ fn store_of_a_later_format_is_refused() {
     connection.pragma_update(None, "user_version", 99).unwrap();
     drop(connection);
     let opened = Engine::open(directory.path(), build_environment(""));
-    assert!(matches!(opened, Err(Error::UnsupportedStoreVersion { found: 99, supported: 8 })));
+    assert!(matches!(opened, Err(Error::UnsupportedStoreVersion { found: 99, supported: 9 })));
 }
 
 #[test]
