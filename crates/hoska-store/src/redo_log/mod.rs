@@ -199,7 +199,8 @@ mod tests {
     const DEVICE: DeviceId = DeviceId([1; size_of::<DeviceId>()]);
 
     fn open_log(root: &tempfile::TempDir, sequence: Sequence) -> RedoLog {
-        let directory = DataDirectory::new(&(Arc::new(hoska_unix::UnixPlatform) as _), root.path());
+        let directory =
+            DataDirectory::new(&(Arc::new(hoska_native::NativePlatform) as _), root.path());
         directory.create_file(crate::database::FILE_NAME).unwrap();
         RedoLog::open(&directory, DEVICE, sequence).unwrap()
     }
