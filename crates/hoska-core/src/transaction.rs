@@ -1,13 +1,17 @@
 //! One atomic operation on the store, with the caches that last as long as it does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_gate::Batch;
-use hoska_group::Author;
-use hoska_wire::Topic;
+use hoska_group::{Author, DeviceId, DeviceKeys};
+use hoska_store::reserve::Priority;
+use hoska_sync::store::Changes;
+use hoska_wire::{EventId, Topic};
 
+use crate::environment::Environment;
 use crate::events::buckets::Buckets;
 use crate::events::chains::Chains;
+use crate::events::draft_blocks::Block;
 use crate::events::imports::Imports;
 use crate::events::records::Records;
 use crate::events::retention::Retention;
@@ -15,21 +19,29 @@ use crate::events::unverified_imports::UnverifiedImports;
 use crate::groups::GroupCaches;
 use crate::groups::invitations::Invitations;
 use crate::groups::keyring::Keyring;
+use crate::groups::merge_schedule::MergeSchedule;
 use crate::groups::revocations::UserLogs;
 use crate::groups::state::Groups;
+use crate::groups::verifier::Verifier;
 use crate::groups::wrap_audits::WrapAudits;
-use crate::memory::Memory;
-use crate::messages::acknowledgments::AcknowledgmentQueue;
-use crate::messages::duplicates::Block;
-use crate::messages::verifier::Verifier;
+use crate::memory::answer_log::AnswerLog;
+use crate::memory::change_batches::ChangeBatches;
+use crate::memory::evidence::RatificationWaits;
+use crate::memory::freshness::Freshness;
+use crate::memory::profile::Profile;
+use crate::memory::review_delays::ReviewDelays;
+use crate::memory::work_queue::WorkQueue;
+use crate::memory::{CallMode, Memory};
 use crate::outbox::deferred_events::DeferredEvents;
 use crate::outbox::operations::Operations;
 use crate::outbox::uploads::{UploadState, Uploads};
 use crate::row_cache::RowCache;
-use hoska_base::Error;
-use hoska_store::reserve::Priority;
 
-/// A gate batch with the owners of the lower layers' tables. The modules above those add their methods.
+/// The messages to acknowledge, by group and by the device that sent them.
+pub type AcknowledgmentQueue = BTreeMap<(Topic, DeviceId), (DeviceKeys, Vec<EventId>)>;
+
+/// A gate batch, the owners of the four lowest layers, and the tasks that run before the commit.
+/// It has no rules: those are the functions of the modules above it.
 pub struct Transaction<'a> {
     pub gate: Batch<'a>,
     pub records: Records<'a>,
@@ -46,7 +58,18 @@ pub struct Transaction<'a> {
     pub operations: Operations<'a>,
     pub uploads: Uploads<'a>,
     pub deferred_events: DeferredEvents<'a>,
-    pub memory: &'a mut Memory,
+    pub environment: &'a mut Environment,
+    pub profile: &'a mut Profile,
+    pub freshness: &'a mut Freshness,
+    pub work: &'a mut WorkQueue,
+    pub merge_schedule: &'a mut MergeSchedule,
+    pub change_batches: &'a mut ChangeBatches,
+    pub review_delays: &'a mut ReviewDelays,
+    pub ratification_waits: &'a mut RatificationWaits,
+    pub answer_log: &'a mut AnswerLog,
+    pub changes: &'a mut Changes,
+    pub has_erased_secret: &'a mut bool,
+    pub call_mode: CallMode,
     /// How much of a full disk's reserve the transaction may use.
     pub priority: Priority,
     /// Whether a large batch may not fit on the disk.
@@ -58,10 +81,12 @@ pub struct Transaction<'a> {
     pub changed_groups: BTreeSet<Topic>,
     /// Groups with new messages, whose keys may be due for rotation.
     pub active_groups: BTreeSet<Topic>,
-    /// Groups that have passed [`Self::check_freshness`].
+    /// Groups that have passed [`crate::tasks::rounds::check_freshness`].
     pub checked_groups: BTreeSet<Topic>,
     /// Authors whose `after_removal` marks may be out of date.
     pub late_authors: BTreeSet<(Topic, Author)>,
+    /// Stored events that a query has found damaged, and that must be requested again.
+    pub damaged_ids: Vec<EventId>,
 }
 
 impl<'a> Transaction<'a> {
@@ -89,7 +114,18 @@ impl<'a> Transaction<'a> {
             uploads: Uploads::new(*gate, upload_state),
             deferred_events: DeferredEvents::new(*gate),
             gate,
-            memory,
+            environment: &mut memory.environment,
+            profile: &mut memory.profile,
+            freshness: &mut memory.freshness,
+            work: &mut memory.work,
+            merge_schedule: &mut memory.merge_schedule,
+            change_batches: &mut memory.change_batches,
+            review_delays: &mut memory.review_delays,
+            ratification_waits: &mut memory.ratification_waits,
+            answer_log: &mut memory.answer_log,
+            changes: &mut memory.changes,
+            has_erased_secret: &mut memory.has_erased_secret,
+            call_mode: memory.call_mode,
             priority: Priority::Essential,
             is_space_short: false,
             draft_blocks: RowCache::default(),
@@ -98,43 +134,7 @@ impl<'a> Transaction<'a> {
             active_groups: BTreeSet::new(),
             checked_groups: BTreeSet::new(),
             late_authors: BTreeSet::new(),
+            damaged_ids: Vec::new(),
         }
-    }
-
-    /// Writes everything that the operation has deferred.
-    pub fn finish_operation(&mut self) -> Result<(), Error> {
-        self.update_changed_groups()?;
-        self.update_late_marks()?;
-        self.send_acknowledgments()?;
-        self.schedule_due_rotations()?;
-        self.track_new_log_events()?;
-        self.flush_rows()
-    }
-
-    fn flush_rows(&mut self) -> Result<(), Error> {
-        self.buckets.flush()?;
-        self.chains.flush()?;
-        self.draft_blocks.flush(&self.gate)
-    }
-
-    /// Runs the maintenance that the stored state calls for, which any later transaction can
-    /// repeat, and commits unless `check` then fails. Call [`Self::finish_operation`] first.
-    pub fn commit(
-        mut self,
-        check: impl FnOnce(Priority) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.uploads.save_waiting_operations(self.memory.get_save_conditions())?;
-        if self.memory.may_have_undelivered_exclusions {
-            self.finish_exclusion_delivery()?;
-            self.track_delivered_logs()?;
-        }
-        let confirmation_delay = self.confirm_saved_invitations()?;
-        self.flush_rows()?;
-        let request_delay = self.gate.get_request_delay()?;
-        check(self.priority)?;
-        self.gate.commit()?;
-        self.memory.request_delay = request_delay;
-        self.memory.confirmation_delay = confirmation_delay;
-        Ok(())
     }
 }

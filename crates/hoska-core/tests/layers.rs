@@ -3,8 +3,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-/// The modules that own their tables and state, from the lowest upward. All others are above them.
-const LAYERS: [&str; 5] = ["rows", "row_cache", "events", "groups", "outbox"];
+/// The top-level modules, from the lowest upward. Those of one layer never import each other.
+const LAYERS: &[&[&str]] = &[
+    &["arguments", "environment", "row_cache", "rows", "suspensions"],
+    &["sync_clock"],
+    &["events"],
+    &["groups"],
+    &["outbox"],
+    &["memory"],
+    &["transaction"],
+    &["copies", "members"],
+    &["notices"],
+    &["tasks"],
+    &["permits"],
+    &["history"],
+    &["logs"],
+    &["standing"],
+    &["processors"],
+    &["authoring"],
+    &["identity", "membership", "messages"],
+    &["ingest"],
+    &["queries", "work"],
+    &["engine"],
+    &["device_core"],
+    &["lib"],
+];
+
+/// The first word of the name of a query.
+const QUERY_VERBS: [&str; 12] = [
+    "awaits", "can", "count", "describe", "find", "get", "has", "is", "lacks", "list", "may",
+    "needs",
+];
+
+/// The SQL keywords that precede the name of a table that is written.
+const WRITE_KEYWORDS: [&str; 3] = ["INTO", "UPDATE", "DELETE FROM"];
 
 /// What only a `Platform` may use.
 const SYSTEM_INTERFACES: [&str; 9] = [
@@ -40,8 +72,13 @@ fn read_modules(crate_name: &str) -> Modules {
     modules
 }
 
-fn find_layer(module: &str) -> Option<usize> {
-    LAYERS.iter().position(|layer| module.split("::").next() == Some(layer))
+fn get_top_module(module: &str) -> &str {
+    module.split("::").next().unwrap_or(module)
+}
+
+fn get_layer(module: &str) -> usize {
+    let index = LAYERS.iter().position(|layer| layer.contains(&get_top_module(module)));
+    index.unwrap_or_else(|| panic!("{module} is not in LAYERS"))
 }
 
 fn is_within(module: &str, ancestor: &str) -> bool {
@@ -70,22 +107,42 @@ fn list_tables<'a>(code: &'a str, keywords: &[&str]) -> BTreeSet<&'a str> {
     names.filter(|name| !name.is_empty()).collect()
 }
 
+/// Splits `code` into its identifiers, each with the text before it and the text after it.
+fn list_words(code: &str) -> Vec<(&str, &str, &str)> {
+    let is_separator = |it: char| !it.is_alphanumeric() && it != '_';
+    let words = code.split(is_separator).filter(|word| !word.is_empty());
+    let locate = |word: &str| word.as_ptr().addr() - code.as_ptr().addr();
+    words.map(|word| (&code[..locate(word)], word, &code[locate(word) + word.len()..])).collect()
+}
+
+/// Lists the name and the text of each function in `code`, which rustfmt has indented.
+fn list_functions(code: &str) -> Vec<(&str, &str)> {
+    let words = list_words(code).into_iter().filter(|(before, ..)| before.ends_with("fn "));
+    let functions = words.filter_map(|(before, name, after)| {
+        let line = before.rsplit('\n').next()?;
+        let indentation = &line[..line.len() - line.trim_start().len()];
+        Some((name, after.split_once(&format!("\n{indentation}}}"))?.0))
+    });
+    functions.collect()
+}
+
 #[test]
-fn no_layer_imports_a_higher_module() {
+fn module_imports_only_lower_layers() {
     let modules = read_modules("hoska-core");
-    assert!(LAYERS.iter().all(|layer| modules.contains_key(*layer)));
-    for module in modules.keys().filter(|module| find_layer(module).is_some()) {
+    for (module, code) in &modules {
+        assert!(!code.contains("crate::{"), "{module} has a nested import, which is not checked");
         for import in list_imports(&modules, module) {
-            let is_allowed = find_layer(import).is_some_and(|it| Some(it) <= find_layer(module));
-            assert!(is_allowed, "{module} imports {import}, which is above it");
+            let is_allowed = get_layer(import) < get_layer(module)
+                || get_top_module(import) == get_top_module(module);
+            assert!(is_allowed, "{module} imports {import}, which is not below it");
         }
     }
 }
 
 #[test]
-fn imports_within_the_layers_form_no_cycle() {
+fn imports_form_no_cycle() {
     let modules = read_modules("hoska-core");
-    let mut remaining = BTreeSet::from_iter(modules.keys().filter(|it| find_layer(it).is_some()));
+    let mut remaining = BTreeSet::from_iter(modules.keys());
     let is_leaf = |module: &str, remaining: &BTreeSet<&String>| {
         let mut imports = list_imports(&modules, module).into_iter();
         imports.all(|import| import == module || !remaining.contains(&import.to_owned()))
@@ -97,11 +154,53 @@ fn imports_within_the_layers_form_no_cycle() {
 }
 
 #[test]
-fn table_of_a_layer_has_one_writer_and_no_reader_outside_that_layer() {
+fn methods_of_a_type_are_within_its_module() {
     let modules = read_modules("hoska-core");
-    let list_written = |code| list_tables(code, &["INTO", "UPDATE", "DELETE FROM"]);
+    let mut block_count = 0;
+    // The constructors that select a platform are together, so that one attribute omits them.
+    for (module, code) in modules.iter().filter(|(module, _)| *module != "engine::native") {
+        let headers = code.lines().filter(|it| it.starts_with("impl") && !it.contains(" for "));
+        for header in headers {
+            let name = header.split_once("> ").filter(|_| header.starts_with("impl<"));
+            let name = list_words(name.map_or(&header["impl".len()..], |it| it.1))[0].1;
+            let defines_type = |code: &String| {
+                list_words(code).iter().any(|(before, word, _)| {
+                    *word == name && (before.ends_with("struct ") || before.ends_with("enum "))
+                })
+            };
+            let mut owners = modules.iter().filter(|(owner, _)| is_within(module, owner));
+            assert!(owners.any(|(_, code)| defines_type(code)), "{module} extends {name}");
+            block_count += 1;
+        }
+    }
+    assert!(block_count >= 50, "the search has found only {block_count} impl blocks");
+}
+
+#[test]
+fn owner_of_state_has_no_public_field() {
+    let modules = read_modules("hoska-core");
+    let fields = modules["transaction"].lines().filter(|it| it.starts_with("    pub "));
+    let types = fields.filter_map(|field| field.split_once(": ")).flat_map(|it| list_words(it.1));
+    let mut owner_count = 0;
+    // These two are the inputs of a transaction.
+    for (_, name, _) in types.filter(|it| !["CallMode", "Environment"].contains(&it.1)) {
+        let headers = [" {", "<"].map(|suffix| format!("struct {name}{suffix}"));
+        let find_body = |code| headers.iter().find_map(|header| str::split_once(code, header));
+        for (_, rest) in modules.values().filter_map(|code| find_body(code)) {
+            let fields = rest.split("\n\n").next().unwrap_or(rest);
+            assert!(!fields.contains("\n    pub"), "{name} has a public field");
+            owner_count += 1;
+        }
+    }
+    assert!(owner_count >= 20, "the search has found only {owner_count} owners");
+}
+
+#[test]
+fn table_has_one_writer_and_no_reader_outside_its_layer() {
+    let modules = read_modules("hoska-core");
+    let list_written = |code| list_tables(code, &WRITE_KEYWORDS);
     let mut table_count = 0;
-    for (owner, code) in modules.iter().filter(|(module, _)| find_layer(module).is_some()) {
+    for (owner, code) in &modules {
         for table in list_written(code) {
             table_count += 1;
             for (module, code) in modules.iter().filter(|(module, _)| *module != owner) {
@@ -110,13 +209,61 @@ fn table_of_a_layer_has_one_writer_and_no_reader_outside_that_layer() {
                     is_owner || !list_written(code).contains(table),
                     "{module} writes {table} of {owner}"
                 );
-                let is_reader = list_tables(code, &["FROM", "JOIN"]).contains(table);
-                let may_read = find_layer(module) == find_layer(owner);
+                let is_reader = list_tables(code, &["FROM", "JOIN", " IN"]).contains(table);
+                let may_read = get_top_module(module) == get_top_module(owner);
                 assert!(may_read || !is_reader, "{module} reads {table} of {owner}");
             }
         }
     }
-    assert!(table_count >= 28, "the search has found only {table_count} tables");
+    assert!(table_count >= 85, "the search has found only {table_count} tables");
+}
+
+/// A function writes if it has such SQL, or calls one that writes. Calls are resolved by name, and a
+/// name of several functions counts only if all of them write.
+#[test]
+fn query_never_writes() {
+    let modules = read_modules("hoska-core");
+    // The methods of `Engine` run a transaction, which ends with the tasks that are due.
+    let mut modules = Vec::from_iter(modules.iter());
+    modules.retain(|(module, _)| get_layer(module) < get_layer("engine"));
+    let mut functions = BTreeMap::<&str, Vec<&str>>::new();
+    let gate_modules = read_modules("hoska-gate");
+    for code in modules.iter().map(|(_, code)| *code).chain(gate_modules.values()) {
+        for (name, body) in list_functions(code) {
+            functions.entry(name).or_default().push(body);
+        }
+    }
+    // These maintain caches: one writes rows back, and one stores which candidate secret is valid.
+    functions.retain(|name, _| !["flush", "find_secret"].contains(name));
+    // The cause of each is SQL, or the function that it calls.
+    let mut writers = BTreeMap::<&str, &str>::new();
+    loop {
+        let find_cause = |body| {
+            let mut words = list_words(body).into_iter();
+            let call = words.find(|(before, name, after)| {
+                // Many other types have methods such as `push`.
+                let is_distinct = name.contains('_')
+                    || before.ends_with("gate.")
+                    || !before.ends_with(['.', ':']);
+                is_distinct && after.starts_with('(') && writers.contains_key(name)
+            });
+            let has_sql =
+                !list_tables(body, &WRITE_KEYWORDS).is_empty() || body.contains(".execute(");
+            has_sql.then_some("SQL").or(call.map(|it| it.1))
+        };
+        let remaining = functions.iter().filter(|(name, _)| !writers.contains_key(*name));
+        let found = Vec::from_iter(remaining.filter_map(|(name, bodies)| {
+            let causes: Option<Vec<_>> = bodies.iter().map(|body| find_cause(body)).collect();
+            Some((*name, causes?[0]))
+        }));
+        if found.is_empty() {
+            break;
+        }
+        writers.extend(found);
+    }
+    assert!(writers.len() >= 300, "the search has found only {} writers", writers.len());
+    writers.retain(|name, _| QUERY_VERBS.iter().any(|verb| name.starts_with(&format!("{verb}_"))));
+    assert!(writers.is_empty(), "queries write, each through its value: {writers:?}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hoska_wire::Topic;
 
 use super::Reply;
-use crate::Engine;
+use crate::engine::Engine;
 use hoska_sync::Time;
 
 /// A comparison takes less, even over 2G.

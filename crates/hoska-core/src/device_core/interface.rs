@@ -11,7 +11,7 @@ use hoska_wire::RelayEntry;
 
 #[cfg(doc)]
 use super::DeviceCore;
-use crate::Engine;
+use crate::engine::Engine;
 
 /// Passes the result of a call to its caller.
 pub type Reply = Box<dyn FnOnce()>;

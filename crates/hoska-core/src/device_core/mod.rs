@@ -18,8 +18,8 @@ use self::clock::Clock;
 use self::delayed_replies::DelayedReplies;
 use self::interface::OutputQueue;
 pub use self::interface::{Call, Command, CoreOptions, Input, Output, Remote, Reply, WorkBudget};
-use crate::Engine;
-use crate::group_commit::WORK_RETRY_DELAY;
+use crate::engine::Engine;
+use crate::engine::group_commit::WORK_RETRY_DELAY;
 use crate::suspensions::SuspensionDetector;
 
 /// Calls, and then pending work, may run this long before the network gets its turn.
@@ -94,9 +94,9 @@ enum Phase {
 impl DeviceCore {
     /// Creates a device that resumes its pending work and connects in its first iteration.
     pub fn new(mut engine: Engine, options: CoreOptions) -> Self {
-        let platform = engine.memory.environment.platform.clone();
+        let platform = engine.get_platform();
         let detector = SuspensionDetector::new(platform.clone());
-        engine.memory.sync_clock.set_detector(detector.clone());
+        engine.set_suspension_detector(detector.clone());
         let mut client = Client::new(&engine, options.seed);
         client.set_offline(options.is_offline);
         client.set_low_power(options.is_low_power);

@@ -1,13 +1,14 @@
 //! Running totals per key and class. A transaction updates them in memory and writes each once.
 
+use hoska_base::Error;
+use hoska_base::model::Order;
 use hoska_gate::Tables;
 use hoska_wire::envelope::Preamble;
 use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Header, KeyPrefix, Topic};
 use rusqlite::{Row, params};
 
+use crate::events::records::Position;
 use crate::row_cache::{CachedRow, RowCache};
-use hoska_base::Error;
-use hoska_base::model::Order;
 
 /// The classes of the events that users see as messages.
 pub const MESSAGE_CLASSES: [Class; 2] = [Class::Urgent, Class::Message];
@@ -326,5 +327,11 @@ impl<'a> Buckets<'a> {
                 Ok(UnreadEpoch { epoch, unread_count, last_sequence })
             },
         )?)
+    }
+}
+
+impl UnreadEpoch {
+    pub fn precedes(&self, end: Option<Position>) -> bool {
+        end.is_none_or(|end| self.epoch < end.epoch)
     }
 }

@@ -6,6 +6,7 @@ pub(crate) mod buckets;
 pub(crate) mod chains;
 pub(crate) mod damage;
 pub(crate) mod discarded_events;
+pub(crate) mod draft_blocks;
 pub(crate) mod imports;
 pub(crate) mod records;
 pub(crate) mod retention;

@@ -1,13 +1,12 @@
 //! Stored envelopes, and what their feed entries store beside them.
 
 use bytes::Bytes;
+use hoska_base::Error;
+use hoska_base::model::Sequence;
 use hoska_gate::{Batch, Tables};
 use hoska_group::ControlKey;
 use hoska_wire::{Envelope, Epoch, EventId};
 use serde::{Deserialize, Serialize};
-
-use hoska_base::Error;
-use hoska_base::model::Sequence;
 
 /// What the feed entry of an applied event stores beside the envelope.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,20 +23,6 @@ pub struct Position {
     pub epoch: Epoch,
     pub counter: u32,
     pub id: EventId,
-}
-
-pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
-    Envelope::parse_stored(id, payload).map_err(|_| Error::DamagedEvent(id))
-}
-
-/// Returns the event `id` if the stored `payload` still is that event.
-pub fn parse_intact(id: EventId, payload: Bytes) -> Option<Envelope> {
-    Envelope::parse(payload).ok().filter(|envelope| envelope.id() == id)
-}
-
-/// Returns whether the stored `payload` is neither the event `id` nor the header of a deleted one.
-pub fn is_damaged(id: EventId, payload: Bytes) -> bool {
-    !Envelope::parse(payload).is_ok_and(|envelope| envelope.id() == id || envelope.is_pruned())
 }
 
 /// Reads stored events, and owns the table `completed_events`.
@@ -91,4 +76,34 @@ impl<'a> Records<'a> {
         let parameters = (sequence, after.map(|id| id.0), max_count);
         Ok(self.tables.query_all(query, parameters, |row| row.get(0).map(EventId))?)
     }
+}
+
+impl Position {
+    pub fn to_cursor(self) -> String {
+        format!("{}.{}.{}", self.epoch, self.counter, self.id)
+    }
+
+    pub fn parse_cursor(cursor: &str) -> Option<Self> {
+        let (epoch, rest) = cursor.split_once('.')?;
+        let (counter, id) = rest.split_once('.')?;
+        Some(Self {
+            epoch: epoch.parse().ok()?,
+            counter: counter.parse().ok()?,
+            id: id.parse().ok()?,
+        })
+    }
+}
+
+pub fn parse_envelope(id: EventId, payload: Bytes) -> Result<Envelope, Error> {
+    Envelope::parse_stored(id, payload).map_err(|_| Error::DamagedEvent(id))
+}
+
+/// Returns the event `id` if the stored `payload` still is that event.
+pub fn parse_intact(id: EventId, payload: Bytes) -> Option<Envelope> {
+    Envelope::parse(payload).ok().filter(|envelope| envelope.id() == id)
+}
+
+/// Returns whether the stored `payload` is neither the event `id` nor the header of a deleted one.
+pub fn is_damaged(id: EventId, payload: Bytes) -> bool {
+    !Envelope::parse(payload).is_ok_and(|envelope| envelope.id() == id || envelope.is_pruned())
 }

@@ -7,6 +7,7 @@ mod revocation_order;
 pub(crate) mod revocations;
 pub(crate) mod state;
 pub(crate) mod unopened_events;
+pub(crate) mod verifier;
 pub(crate) mod wrap_audits;
 
 /// The part of this layer's state that outlasts a transaction.

@@ -2,9 +2,8 @@
 
 pub(crate) mod device_labels;
 pub(crate) mod devices;
+pub(crate) mod dismissals;
 pub(crate) mod expected_user;
-pub(crate) mod known_logs;
-pub(crate) mod profile;
 pub(crate) mod recovery;
 pub(crate) mod resets;
-pub(crate) mod sibling_inbox;
+pub(crate) mod sibling_notices;

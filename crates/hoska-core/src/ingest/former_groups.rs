@@ -3,52 +3,51 @@
 
 use std::collections::BTreeSet;
 
+use hoska_base::Error;
 use hoska_group::unwrap_secret;
 use hoska_wire::Envelope;
 
+use crate::standing::{key_requests, unsynced_leaves};
 use crate::transaction::Transaction;
-use hoska_base::Error;
 
-impl Transaction<'_> {
-    /// Returns `envelopes` without the keys that this device cannot open in groups that it is no longer
-    /// in, and without the events under those. Relays supply them again if it subscribes to the group.
-    pub fn omit_later_keys(
-        &mut self,
-        mut envelopes: Vec<Envelope>,
-    ) -> Result<Vec<Envelope>, Error> {
-        let mut key_ids = BTreeSet::new();
-        let mut opened_topics = BTreeSet::new();
-        for key in envelopes.iter().filter(|envelope| envelope.key_seal().is_some()) {
-            if !self.is_beyond_membership(key)? {
-                continue;
-            }
-            if unwrap_secret(key, &self.memory.secrets).is_some()
-                || self.keyring.find_control_key(key)?.is_some()
-            {
-                opened_topics.insert(key.topic());
-            } else if self.gate.get_state(key.id())?.is_none()
-                && !self.gate.has_waiters(key.id())?
-            {
-                key_ids.insert(key.id());
-            }
+/// Returns `envelopes` without the keys that this device cannot open in groups that it is no longer
+/// in, and without the events under those. Relays supply them again if it subscribes to the group.
+pub fn omit_later_keys(
+    transaction: &mut Transaction,
+    mut envelopes: Vec<Envelope>,
+) -> Result<Vec<Envelope>, Error> {
+    let mut key_ids = BTreeSet::new();
+    let mut opened_topics = BTreeSet::new();
+    for key in envelopes.iter().filter(|envelope| envelope.key_seal().is_some()) {
+        if !is_beyond_membership(transaction, key)? {
+            continue;
         }
-        if !key_ids.is_empty() {
-            envelopes.retain(|envelope| {
-                opened_topics.contains(&envelope.topic())
-                    || !key_ids.contains(&envelope.header().key_id().unwrap_or(envelope.id()))
-            });
+        if unwrap_secret(key, transaction.profile.get_secrets()).is_some()
+            || transaction.keyring.find_control_key(key)?.is_some()
+        {
+            opened_topics.insert(key.topic());
+        } else if transaction.gate.get_state(key.id())?.is_none()
+            && !transaction.gate.has_waiters(key.id())?
+        {
+            key_ids.insert(key.id());
         }
-        Ok(envelopes)
     }
+    if !key_ids.is_empty() {
+        envelopes.retain(|envelope| {
+            opened_topics.contains(&envelope.topic())
+                || !key_ids.contains(&envelope.header().key_id().unwrap_or(envelope.id()))
+        });
+    }
+    Ok(envelopes)
+}
 
-    fn is_beyond_membership(&self, key: &Envelope) -> Result<bool, Error> {
-        let (topic, epoch) = (key.topic(), key.header().epoch);
-        let query = "SELECT 1 FROM unsynced_leaves WHERE topic = ?1
-                     UNION ALL SELECT 1 FROM key_requests WHERE topic = ?1 AND needs_sync";
-        let row = self.groups.find_row(topic)?.filter(|row| !row.is_pending && !row.is_dropped);
-        Ok(row.and_then(|row| row.last_epoch).is_some_and(|last_epoch| last_epoch < epoch)
-            && !self.invitations.has_invitation(topic)?
-            && !self.gate.has_row(query, [topic.0])?
-            && !self.memory.is_revoked())
-    }
+fn is_beyond_membership(transaction: &Transaction, key: &Envelope) -> Result<bool, Error> {
+    let (topic, epoch) = (key.topic(), key.header().epoch);
+
+    let row = transaction.groups.find_row(topic)?.filter(|row| !row.is_pending && !row.is_dropped);
+    Ok(row.and_then(|row| row.last_epoch).is_some_and(|last_epoch| last_epoch < epoch)
+        && !transaction.invitations.has_invitation(topic)?
+        && !unsynced_leaves::has_unsynced_leave(transaction, topic)?
+        && !key_requests::has_due_answers(transaction, topic)?
+        && !transaction.profile.is_revoked())
 }

@@ -1,323 +1,281 @@
 //! Changing a group's name and roles, closing it, and readmitting dropped users.
 
-use hoska_group::Contact;
+use std::collections::BTreeSet;
 
-use super::queued_changes::QueuedChange;
-use crate::membership::admission::Admission;
-use crate::membership::reverted_removals::list_reverted_removals;
-use crate::sealing::permit::{SealPermit, Subject, Timing};
-use crate::transaction::Transaction;
-use crate::{Engine, parse_recovery_key};
 use hoska_base::Error;
 use hoska_base::model::{GroupId, LeaveOptions, Role, UnsyncedSealing, UserId};
-use hoska_input::text::is_blank;
+use hoska_group::{Contact, RecoveryKey};
 use hoska_store::reserve::Priority;
-use hoska_sync::Precondition;
 use hoska_sync::store::{LookupOutcome, LookupOutcomes};
+use hoska_wire::EventId;
 
-impl Engine {
-    /// Seals a rename at once, for the members that the device knows. It needs an admin. A device that
-    /// uses relays should call [`Self::request_rename`].
-    pub fn rename_group(&mut self, group_id: GroupId, name: &str) -> Result<(), Error> {
-        self.transact(|transaction| {
-            transaction.cancel_queued_rename(group_id)?;
-            let permit = transaction.require_permit(group_id, Subject::Change)?;
-            transaction.rename_group(&permit, name)
-        })
-    }
+use crate::authoring::{control, rotation};
+use crate::membership::{changes, leaves, queue, removals, requests};
+use crate::permits::admission::Admission;
+use crate::permits::permit::{Subject, Timing};
+use crate::permits::reverted_removals::list_reverted_removals;
+use crate::permits::{blockers, holds, permit, unopened_keys};
+use crate::standing::updates;
+use crate::tasks::queued_changes::QueuedChange;
+use crate::tasks::{queued_changes, queued_removals, rounds};
+use crate::transaction::Transaction;
 
-    /// Like [`Self::rename_group`], but the rename is queued until the group is synced, or until an
-    /// export. It replaces a queued or failed one, which the group's current name only cancels.
-    pub fn request_rename(&mut self, group_id: GroupId, name: &str) -> Result<(), Error> {
-        if is_blank(name) {
-            return Err(Error::from_argument("name", "it is blank"));
-        }
-        self.transact(|transaction| {
-            let is_current = transaction.groups.get_joined_group(group_id)?.get_name() == name;
-            if transaction.cancel_queued_rename(group_id)? && is_current {
-                return Ok(());
-            }
-            let can_wait = transaction.uses_relays()? && transaction.groups.is_live_in(group_id)?;
-            let timing = if can_wait { Timing::AfterSync } else { Timing::Immediate };
-            match transaction.find_sealing_blocker(group_id, Subject::Change, timing)? {
-                Ok(permit) => return transaction.rename_group(&permit, name),
-                Err(blocker) => transaction.check_can_queue(group_id, blocker)?,
-            }
-            // The event is discarded. It shows that the rename is permitted now.
-            let (signer, group) =
-                (transaction.get_signer()?, transaction.groups.get_joined_group(group_id)?);
-            group.rename(signer.as_local(), name, &mut transaction.memory.environment.rng)?;
-            transaction.queue_change(group_id, &QueuedChange::Rename { name: name.to_owned() })
-        })
+/// See [`crate::Engine::request_rename`].
+pub fn request_rename(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    name: &str,
+) -> Result<(), Error> {
+    let is_current = transaction.groups.get_joined_group(group_id)?.get_name() == name;
+    if queued_changes::cancel_queued_rename(transaction, group_id)? && is_current {
+        return Ok(());
     }
-
-    /// Sets what the group's devices do with a draft when relays cannot confirm the members. It needs
-    /// an admin, and no connection: otherwise a group that holds its drafts could never send without relays.
-    ///
-    /// Other devices follow a switch to `allow` once relays have confirmed that its author was an admin.
-    /// Until then, any member can call this with `allow` to accept the switch on its own device.
-    pub fn set_unsynced_sealing(
-        &mut self,
-        group_id: GroupId,
-        setting: UnsyncedSealing,
-    ) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let is_held = setting == UnsyncedSealing::Hold;
-            let is_acceptance = !is_held
-                && !transaction.groups.get_joined_group(group_id)?.holds_unsynced_drafts()
-                && transaction.has_unconfirmed_release(group_id)?;
-            if !is_acceptance {
-                transaction.groups.get_joined_group(group_id)?;
-                transaction.check_not_blocked(group_id)?;
-                transaction.seal_batched_removals(group_id)?;
-                transaction.rotate_before_membership_event(group_id)?;
-                transaction.author_events(group_id, |group, local, rng| {
-                    group.set_unsynced_sealing(local, is_held, rng)
-                })?;
-                transaction.update_changed_groups()?;
-            }
-            if !is_held {
-                transaction.confirm_releases(group_id)?;
-                transaction.memory.groups_with_work.insert(group_id);
-            }
-            Ok(())
-        })
+    let can_wait = rounds::uses_relays(transaction)? && transaction.groups.is_live_in(group_id)?;
+    let timing = if can_wait { Timing::AfterSync } else { Timing::Immediate };
+    match permit::find_sealing_blocker(transaction, group_id, Subject::Change, timing)? {
+        Ok(permit) => return changes::rename_group(transaction, &permit, name),
+        Err(blocker) => permit::check_can_queue(transaction, group_id, blocker)?,
     }
-
-    /// Closes a group for good: its messages stay readable, and nobody can send or be added.
-    pub fn close_group(&mut self, group_id: GroupId) -> Result<(), Error> {
-        self.transact(|transaction| transaction.close_group(group_id))
-    }
-
-    /// Promotes `options.successor` or closes the group, and then leaves as in
-    /// [`Self::remove_member`]. If the leave is refused, nothing changes. A successor replaces that
-    /// of a queued leave.
-    pub fn leave_group(&mut self, group_id: GroupId, options: &LeaveOptions) -> Result<(), Error> {
-        let recovery_key = options.recovery_key.as_deref().map(parse_recovery_key).transpose()?;
-        self.transact(|transaction| {
-            // Only a group that the user has left can be deleted.
-            transaction.priority = Priority::Deletion;
-            match (options.successor, options.close) {
-                (None, false) => {}
-                (None, true) => transaction.close_group(group_id)?,
-                (Some(_), true) => {
-                    return Err(Error::from_argument("successor", "a closed group has none"));
-                }
-                (Some(user_id), false) if user_id == transaction.get_user_id()? => {
-                    return Err(Error::from_argument("successor", "it is the caller's own user"));
-                }
-                (Some(user_id), false) => {
-                    // A leave with the recovery key cannot wait for the promotion.
-                    let timing =
-                        recovery_key.as_ref().map_or(Timing::AfterSync, |_| Timing::Immediate);
-                    transaction.cancel_queued_leaves(group_id)?;
-                    transaction.cancel_succession(group_id)?;
-                    let was_queued = transaction.has_queued_promotion(group_id, user_id)?;
-                    transaction.set_role(group_id, user_id, Role::Admin, timing)?;
-                    if !was_queued && transaction.has_queued_promotion(group_id, user_id)? {
-                        transaction.mark_succession(group_id)?;
-                    }
-                }
-            }
-            transaction.request_leave(group_id, recovery_key.as_ref())
-        })
-    }
-
-    /// Promotes a member, or demotes a junior admin or this user. The last admin keeps its role. A
-    /// promotion is queued until the group is synced, or until an export.
-    pub fn set_role(
-        &mut self,
-        group_id: GroupId,
-        user_id: UserId,
-        role: Role,
-    ) -> Result<(), Error> {
-        self.transact(|transaction| {
-            transaction.set_role(group_id, user_id, role, Timing::AfterSync)
-        })
-    }
-
-    /// Like [`Self::set_role`] with the member role. Returns false if that has changed nothing, and relays
-    /// may have a promotion of the user that the device lacks.
-    pub fn try_demote(&mut self, group_id: GroupId, user_id: UserId) -> Result<bool, Error> {
-        self.transact(|transaction| {
-            let mut grants = transaction.list_queued_grants(group_id)?.into_iter();
-            let is_conclusive = transaction.groups.get_joined_group(group_id)?.is_admin(user_id)
-                || grants.any(|(contact, _)| contact.log.user_id() == user_id)
-                || transaction.has_current_view(group_id)?
-                || !transaction.uses_relays()?;
-            transaction.set_role(group_id, user_id, Role::Member, Timing::AfterSync)?;
-            Ok(is_conclusive)
-        })
-    }
-
-    /// Grants dropped users their former roles, and the messages that they have missed. That is queued
-    /// until the group is synced and lookups of the users have ended, or until an export.
-    ///
-    /// It also accepts a member who has missed messages while it was dropped, and a creator who is back
-    /// after its removal. That creator is granted at once, and then reads the queued drafts.
-    pub fn readmit_users(&mut self, group_id: GroupId, user_ids: &[UserId]) -> Result<(), Error> {
-        self.readmit_checked_users(group_id, user_ids, &LookupOutcomes::new())
-    }
-
-    /// Returns the lookups that should precede a readmission.
-    pub fn prepare_readmission(
-        &mut self,
-        group_id: GroupId,
-        user_ids: &[UserId],
-    ) -> Result<Precondition, Error> {
-        let users =
-            self.transact(|transaction| transaction.get_readmitted_users(group_id, user_ids))?;
-        let contacts = users.into_iter().map(|(contact, _)| contact);
-        Ok(Admission::from_contacts(contacts.collect()).to_precondition())
-    }
-
-    /// Like [`Self::readmit_users`], with the outcomes of [`Self::prepare_readmission`].
-    pub fn readmit_checked_users(
-        &mut self,
-        group_id: GroupId,
-        user_ids: &[UserId],
-        lookups: &LookupOutcomes,
-    ) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let users = transaction.get_readmitted_users(group_id, user_ids)?;
-            for role in [hoska_group::Role::Admin, hoska_group::Role::Member] {
-                let users = users.iter().filter(|(_, former_role)| *former_role == role);
-                let contacts = Vec::from_iter(users.map(|(contact, _)| contact.clone()));
-                if !contacts.is_empty() {
-                    let mut admission = Admission::from_contacts(contacts);
-                    (admission.is_readmission, admission.lookups) = (true, lookups.clone());
-                    transaction.admit_members(group_id, &admission, role, Timing::AfterSync)?;
-                }
-            }
-            Ok(())
-        })
-    }
+    // The event is discarded. It shows that the rename is permitted now.
+    let (signer, group) =
+        (transaction.profile.get_signer()?, transaction.groups.get_joined_group(group_id)?);
+    group.rename(signer.as_local(), name, &mut transaction.environment.rng)?;
+    queue::queue_change(transaction, group_id, &QueuedChange::Rename { name: name.to_owned() })
 }
 
-impl Transaction<'_> {
-    fn get_readmitted_users(
-        &mut self,
-        topic: GroupId,
-        user_ids: &[UserId],
-    ) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
-        self.seal_batched_removals(topic)?;
-        let group = self.groups.get_joined_group(topic)?;
-        let membership_gaps = group.list_membership_gaps();
-        let is_reverted = !list_reverted_removals(&self.gate, &group)?.is_empty();
-        let find_user = |&user_id| {
-            if is_reverted
-                && user_id == group.get_creator()
-                && let Some(member) = group.get_current_view().find_member(user_id)
-            {
-                return Ok((
-                    group.build_contact(&member.name, &member.log),
-                    hoska_group::Role::Member,
-                ));
-            }
-            if let Some(member) = group.get_current_view().find_member(user_id)
-                && membership_gaps.iter().any(|membership_gap| membership_gap.user == user_id)
-            {
-                return Ok((group.build_contact(&member.name, &member.log), member.role));
-            }
-            let user = group.find_dropped_user(user_id);
-            let user = user.ok_or_else(|| Error::from_unknown_id("dropped user", user_id))?;
-            Ok((group.build_contact(&user.contact.name, &user.contact.log), user.role))
-        };
-        user_ids.iter().map(find_user).collect()
+/// See [`crate::Engine::set_unsynced_sealing`].
+pub fn set_unsynced_sealing(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    setting: UnsyncedSealing,
+) -> Result<(), Error> {
+    let is_held = setting == UnsyncedSealing::Hold;
+    let is_acceptance = !is_held
+        && !transaction.groups.get_joined_group(group_id)?.holds_unsynced_drafts()
+        && holds::has_unconfirmed_release(transaction, group_id)?;
+    if !is_acceptance {
+        transaction.groups.get_joined_group(group_id)?;
+        blockers::check_not_blocked(transaction, group_id)?;
+        removals::seal_batched_removals(transaction, group_id)?;
+        rotation::rotate_before_membership_event(transaction, group_id)?;
+        control::author_events(transaction, group_id, |group, local, rng| {
+            group.set_unsynced_sealing(local, is_held, rng)
+        })?;
+        updates::update_changed_groups(transaction)?;
     }
-
-    pub(crate) fn rename_group(&mut self, permit: &SealPermit, name: &str) -> Result<(), Error> {
-        let topic = permit.get_topic();
-        self.rotate_before_membership_event(topic)?;
-        self.author_events(topic, |group, local, rng| group.rename(local, name, rng))
+    if !is_held {
+        holds::confirm_releases(transaction, group_id)?;
+        transaction.work.add_group(group_id);
     }
+    Ok(())
+}
 
-    fn close_group(&mut self, topic: GroupId) -> Result<(), Error> {
-        self.seal_batched_removals(topic)?;
-        self.check_not_blocked(topic)?;
-        if self.has_unsealed_work(topic)? {
-            let reason =
-                "the group has queued messages or changes; connect, export or cancel them first";
-            return Err(Error::NotPermitted(reason.into()));
+/// See [`crate::Engine::leave_group`].
+pub fn leave_group(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    options: &LeaveOptions,
+    recovery_key: Option<RecoveryKey>,
+) -> Result<(), Error> {
+    // Only a group that the user has left can be deleted.
+    transaction.priority = Priority::Deletion;
+    match (options.successor, options.close) {
+        (None, false) => {}
+        (None, true) => close_group(transaction, group_id)?,
+        (Some(_), true) => {
+            return Err(Error::from_argument("successor", "a closed group has none"));
         }
-        self.rotate_before_membership_event(topic)?;
-        self.author_events(topic, |group, local, rng| group.close(local, rng))
-    }
-
-    fn set_role(
-        &mut self,
-        topic: GroupId,
-        user_id: UserId,
-        role: Role,
-        timing: Timing,
-    ) -> Result<(), Error> {
-        self.seal_batched_removals(topic)?;
-        if role == Role::Member && self.has_queued_promotion(topic, user_id)? {
-            self.queue_demotion(topic, user_id)?;
+        (Some(user_id), false) if user_id == transaction.profile.get_user_id()? => {
+            return Err(Error::from_argument("successor", "it is the caller's own user"));
         }
-        // This call replaces the member's queued grants. Their device updates need not wait.
-        for (contact, _) in self.list_queued_grants(topic)? {
-            if contact.log.user_id() == user_id
-                && self.groups.get_joined_group(topic)?.lacks_log_entries(&contact.log)
+        (Some(user_id), false) => {
+            // A leave with the recovery key cannot wait for the promotion.
+            let timing = recovery_key.as_ref().map_or(Timing::AfterSync, |_| Timing::Immediate);
+            queued_changes::cancel_queued_leaves(transaction, group_id)?;
+            queued_changes::cancel_succession(transaction, group_id)?;
+            let was_queued = queued_changes::has_queued_promotion(transaction, group_id, user_id)?;
+            set_role(transaction, group_id, user_id, Role::Admin, timing)?;
+            if !was_queued && queued_changes::has_queued_promotion(transaction, group_id, user_id)?
             {
-                // As a mere change, it readmits no creator.
-                if let Ok(permit) =
-                    self.find_sealing_blocker(topic, Subject::Change, Timing::Immediate)?
-                {
-                    self.grant(
-                        &permit,
-                        &Admission::from_contacts(vec![contact]),
-                        Role::Member.into(),
-                    )?;
-                }
+                queued_changes::mark_succession(transaction, group_id)?;
             }
         }
-        let group = self.groups.get_joined_group(topic)?;
-        let member = group.get_current_view().find_member(user_id);
-        if member.is_none() && role == Role::Member && self.demote_queued_grants(topic, user_id)? {
-            return Ok(());
+    }
+    leaves::request_leave(transaction, group_id, recovery_key.as_ref())
+}
+
+/// See [`crate::Engine::try_demote`].
+pub fn try_demote(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    user_id: UserId,
+) -> Result<bool, Error> {
+    let mut grants = queued_changes::list_queued_grants(transaction, group_id)?.into_iter();
+    let is_conclusive = transaction.groups.get_joined_group(group_id)?.is_admin(user_id)
+        || grants.any(|(contact, _)| contact.log.user_id() == user_id)
+        || blockers::has_current_view(transaction, group_id)?
+        || !rounds::uses_relays(transaction)?;
+    set_role(transaction, group_id, user_id, Role::Member, Timing::AfterSync)?;
+    Ok(is_conclusive)
+}
+
+/// See [`crate::Engine::readmit_checked_users`].
+pub fn readmit_checked_users(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    user_ids: &[UserId],
+    lookups: &LookupOutcomes,
+) -> Result<(), Error> {
+    removals::seal_batched_removals(transaction, group_id)?;
+    let users = get_readmitted_users(transaction, group_id, user_ids)?;
+    for role in [hoska_group::Role::Admin, hoska_group::Role::Member] {
+        let users = users.iter().filter(|(_, former_role)| *former_role == role);
+        let contacts = Vec::from_iter(users.map(|(contact, _)| contact.clone()));
+        if !contacts.is_empty() {
+            let mut admission = Admission::from_contacts(contacts);
+            (admission.is_readmission, admission.lookups) = (true, lookups.clone());
+            requests::admit_members(transaction, group_id, &admission, role, Timing::AfterSync)?;
         }
-        if member.is_none() && role == Role::Admin {
-            let mut contacts = self.list_queued_grants(topic)?.into_iter().map(|(it, _)| it);
-            if let Some(contact) = contacts.rfind(|contact| contact.log.user_id() == user_id) {
-                drop(group);
-                let admission = Admission::from_contacts(vec![contact]);
-                return self.admit_members(topic, &admission, role.into(), timing);
+    }
+    Ok(())
+}
+
+pub fn get_readmitted_users(
+    transaction: &mut Transaction,
+    topic: GroupId,
+    user_ids: &[UserId],
+) -> Result<Vec<(Contact, hoska_group::Role)>, Error> {
+    let group = transaction.groups.get_joined_group(topic)?;
+    let membership_gaps = group.list_membership_gaps();
+    let is_reverted = !list_reverted_removals(&transaction.gate, &group)?.is_empty();
+    let find_user = |&user_id| {
+        if is_reverted
+            && user_id == group.get_creator()
+            && let Some(member) = group.get_current_view().find_member(user_id)
+        {
+            return Ok((group.build_contact(&member.name, &member.log), hoska_group::Role::Member));
+        }
+        if let Some(member) = group.get_current_view().find_member(user_id)
+            && membership_gaps.iter().any(|membership_gap| membership_gap.user == user_id)
+        {
+            return Ok((group.build_contact(&member.name, &member.log), member.role));
+        }
+        let user = group.find_dropped_user(user_id);
+        let user = user.ok_or_else(|| Error::from_unknown_id("dropped user", user_id))?;
+        Ok((group.build_contact(&user.contact.name, &user.contact.log), user.role))
+    };
+    user_ids.iter().map(find_user).collect()
+}
+
+pub fn close_group(transaction: &mut Transaction, topic: GroupId) -> Result<(), Error> {
+    removals::seal_batched_removals(transaction, topic)?;
+    blockers::check_not_blocked(transaction, topic)?;
+    if queue::seal_ready_entries(transaction, topic)? {
+        let reason =
+            "the group has queued messages or changes; connect, export or cancel them first";
+        return Err(Error::NotPermitted(reason.into()));
+    }
+    rotation::rotate_before_membership_event(transaction, topic)?;
+    control::author_events(transaction, topic, |group, local, rng| group.close(local, rng))
+}
+
+pub fn set_role(
+    transaction: &mut Transaction,
+    topic: GroupId,
+    user_id: UserId,
+    role: Role,
+    timing: Timing,
+) -> Result<(), Error> {
+    removals::seal_batched_removals(transaction, topic)?;
+    if role == Role::Member && queued_changes::has_queued_promotion(transaction, topic, user_id)? {
+        queued_removals::queue_demotion(transaction, topic, user_id)?;
+    }
+    // This call replaces the member's queued grants. Their device updates need not wait.
+    for (contact, _) in queued_changes::list_queued_grants(transaction, topic)? {
+        if contact.log.user_id() == user_id
+            && transaction.groups.get_joined_group(topic)?.lacks_log_entries(&contact.log)
+        {
+            // As a mere change, it readmits no creator.
+            if let Ok(permit) = permit::find_sealing_blocker(
+                transaction,
+                topic,
+                Subject::Change,
+                Timing::Immediate,
+            )? {
+                changes::grant(
+                    transaction,
+                    &permit,
+                    &Admission::from_contacts(vec![contact]),
+                    Role::Member.into(),
+                )?;
             }
         }
-        let member = member.ok_or_else(|| Error::from_unknown_id("member", user_id))?;
-        self.cancel_queued_grants(topic, user_id, false)?;
-        if member.role == role.into() {
-            return Ok(());
-        }
-        if role == Role::Admin {
-            let contact = group.build_contact(&member.name, &member.log);
+    }
+    let group = transaction.groups.get_joined_group(topic)?;
+    let member = group.get_current_view().find_member(user_id);
+    if member.is_none()
+        && role == Role::Member
+        && queued_changes::demote_queued_grants(transaction, topic, user_id)?
+    {
+        return Ok(());
+    }
+    if member.is_none() && role == Role::Admin {
+        let mut contacts =
+            queued_changes::list_queued_grants(transaction, topic)?.into_iter().map(|(it, _)| it);
+        if let Some(contact) = contacts.rfind(|contact| contact.log.user_id() == user_id) {
             drop(group);
-            // A member's revocations reach the group itself, so no lookup precedes its promotion.
-            let mut admission = Admission::from_contacts(vec![contact]);
-            admission.lookups.insert(user_id, LookupOutcome::Waived);
-            return self.admit_members(topic, &admission, role.into(), timing);
+            let admission = Admission::from_contacts(vec![contact]);
+            return requests::admit_members(transaction, topic, &admission, role.into(), timing);
         }
+    }
+    let member = member.ok_or_else(|| Error::from_unknown_id("member", user_id))?;
+    queued_changes::cancel_queued_grants(transaction, topic, user_id, false)?;
+    if member.role == role.into() {
+        return Ok(());
+    }
+    if role == Role::Admin {
+        let contact = group.build_contact(&member.name, &member.log);
         drop(group);
-        if user_id == self.get_user_id()? && self.has_queued_admin_changes(topic)? {
-            let reason = "this user's queued changes of members, roles or the name need its admin \
-                          role; connect first, or cancel them";
-            return Err(Error::NotPermitted(reason.into()));
-        }
-        self.seal_demotion(topic, user_id)
+        // A member's revocations reach the group itself, so no lookup precedes its promotion.
+        let mut admission = Admission::from_contacts(vec![contact]);
+        admission.lookups.insert(user_id, LookupOutcome::Waived);
+        return requests::admit_members(transaction, topic, &admission, role.into(), timing);
     }
+    drop(group);
+    if user_id == transaction.profile.get_user_id()?
+        && seal_ready_admin_changes(transaction, topic)?
+    {
+        let reason = "this user's queued changes of members, roles or the name need its admin \
+                      role; connect first, or cancel them";
+        return Err(Error::NotPermitted(reason.into()));
+    }
+    changes::seal_demotion(transaction, topic, user_id)
+}
 
-    fn has_queued_admin_changes(&mut self, topic: GroupId) -> Result<bool, Error> {
-        Ok(self.has_queued_removals(topic)?
-            || self.has_unsealed_work(topic)?
-                && (!self.list_queued_grants(topic)?.is_empty()
-                    || self.find_queued_rename(topic)?.is_some_and(|(_, it)| it.error.is_none())))
-    }
+/// Seals what is ready, and returns whether a queued change that needs the admin role remains.
+fn seal_ready_admin_changes(transaction: &mut Transaction, topic: GroupId) -> Result<bool, Error> {
+    Ok(queued_removals::has_queued_removals(transaction, topic)?
+        || queue::seal_ready_entries(transaction, topic)?
+            && (!queued_changes::list_queued_grants(transaction, topic)?.is_empty()
+                || queued_changes::find_queued_rename(transaction, topic)?
+                    .is_some_and(|(_, it)| it.error.is_none())))
+}
 
-    pub(crate) fn seal_demotion(&mut self, topic: GroupId, user_id: UserId) -> Result<(), Error> {
-        self.groups.get_joined_group(topic)?.check_successor(user_id)?;
-        self.rotate_before_membership_event(topic)?;
-        self.author_events(topic, |group, local, rng| group.demote(local, user_id, rng))?;
-        self.start_local_review(topic)
+/// See [`crate::Engine::dismiss_keys`].
+pub fn dismiss_keys(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    keys: &[EventId],
+) -> Result<(), Error> {
+    transaction.groups.get_joined_group(group_id)?;
+    let (mut blocking_keys, keys) =
+        (unopened_keys::list_blocking_keys(transaction, group_id)?, BTreeSet::from_iter(keys));
+    blocking_keys.retain(|id| keys.contains(id));
+    if blocking_keys.is_empty() {
+        return Err(Error::from_argument("keys", "none is among the group's unopened_keys"));
     }
+    rotation::rotate_before_membership_event(transaction, group_id)?;
+    control::author_events(transaction, group_id, |group, local, rng| {
+        group.dismiss_keys(local, &blocking_keys, rng)
+    })
 }

@@ -6,47 +6,40 @@ use hoska_base::model::{GroupId, UserId};
 use hoska_group::{Group, MembershipGap};
 use hoska_wire::{EventId, Topic};
 
-use super::reverted_removals::list_reverted_removals;
-use crate::Engine;
+use crate::permits::reverted_removals::list_reverted_removals;
 use crate::transaction::Transaction;
 
-impl Engine {
-    /// Calls [`Self::readmit_users`] for the result of [`Self::list_absent_users`], and returns that.
-    pub fn restore_absent_users(&mut self, group_id: GroupId) -> Result<Vec<UserId>, Error> {
-        let user_ids = self.list_absent_users(group_id)?;
-        self.readmit_users(group_id, &user_ids).map(|()| user_ids)
+/// See [`crate::Engine::list_absent_users`].
+pub fn list_absent_users(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+) -> Result<Vec<UserId>, Error> {
+    let group = transaction.groups.get_joined_group(group_id)?;
+    if !group.is_admin(transaction.profile.get_user_id()?) {
+        return Err(Error::NotPermitted("only an admin can restore messages".into()));
     }
+    let mut user_ids = list_members_with_gaps(transaction, &group)?;
+    // Readmitting a removed creator is a decision of its own.
+    if !list_reverted_removals(&transaction.gate, &group)?.is_empty() {
+        user_ids.retain(|&user| user != group.get_creator());
+    }
+    Ok(user_ids)
+}
 
-    /// Returns the group's `members_with_absence`. It needs an admin.
-    pub fn list_absent_users(&mut self, group_id: GroupId) -> Result<Vec<UserId>, Error> {
-        self.transact(|transaction| {
-            let group = transaction.groups.get_joined_group(group_id)?;
-            if !group.is_admin(transaction.get_user_id()?) {
-                return Err(Error::NotPermitted("only an admin can restore messages".into()));
-            }
-            let mut user_ids = list_members_with_gaps(transaction, &group)?;
-            // Readmitting a removed creator is a decision of its own.
-            if !list_reverted_removals(&transaction.gate, &group)?.is_empty() {
-                user_ids.retain(|&user| user != group.get_creator());
-            }
-            Ok(user_ids)
-        })
+/// See [`crate::Engine::dismiss_absence`].
+pub fn dismiss_absence(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+    user_id: UserId,
+) -> Result<(), Error> {
+    let group = transaction.groups.get_joined_group(group_id)?;
+    let gap = group.list_membership_gaps().iter().find(|gap| gap.user == user_id);
+    let gap = gap.ok_or_else(|| Error::from_unknown_id("absent member", user_id))?;
+    for key_id in list_missed_keys(transaction, group_id, gap)? {
+        let row = (group_id.0, user_id.0, key_id.0);
+        transaction.gate.execute("INSERT INTO dismissed_gaps VALUES (?, ?, ?)", row)?;
     }
-
-    /// Takes a user out of this device's `members_with_absence`, without restoring anything.
-    /// [`Self::readmit_users`] still can.
-    pub fn dismiss_absence(&mut self, group_id: GroupId, user_id: UserId) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let group = transaction.groups.get_joined_group(group_id)?;
-            let gap = group.list_membership_gaps().iter().find(|gap| gap.user == user_id);
-            let gap = gap.ok_or_else(|| Error::from_unknown_id("absent member", user_id))?;
-            for key_id in list_missed_keys(transaction, group_id, gap)? {
-                let row = (group_id.0, user_id.0, key_id.0);
-                transaction.gate.execute("INSERT INTO dismissed_gaps VALUES (?, ?, ?)", row)?;
-            }
-            Ok(())
-        })
-    }
+    Ok(())
 }
 
 /// Lists the members who have missed a message that this device has, by ID.
@@ -72,7 +65,7 @@ pub fn summarize_gaps(
         return Ok((0, false));
     }
     let (group, own_user) =
-        (transaction.groups.get_joined_group(topic)?, transaction.get_user_id()?);
+        (transaction.groups.get_joined_group(topic)?, transaction.profile.get_user_id()?);
     let users = list_members_with_gaps(transaction, &group)?;
     let count = if group.is_admin(own_user) { users.len() as u64 } else { 0 };
     Ok((count, users.contains(&own_user)))

@@ -1,25 +1,16 @@
 //! Adding and removing members, and deciding what stands after an exclusion.
 
 pub(crate) mod administration;
-pub(crate) mod admission;
+mod admission;
 pub(crate) mod batches;
-pub(crate) mod binding;
 pub(crate) mod changes;
-pub(crate) mod decisions;
-pub(crate) mod drop_notices;
+pub(crate) mod checked_grants;
+mod decisions;
+pub(crate) mod exclusion_reviews;
 pub(crate) mod gaps;
 pub(crate) mod invitees;
-pub(crate) mod late;
-pub(crate) mod lookup_states;
-pub(crate) mod own_additions;
-pub(crate) mod queued_changes;
-pub(crate) mod queued_removals;
-pub(crate) mod removal_reports;
-pub(crate) mod reverted_removals;
-pub(crate) mod review_delays;
-pub(crate) mod reviews;
-pub(crate) mod unchecked_grants;
-pub(crate) mod unconfirmed_grants;
-pub(crate) mod unsaved_grants;
-pub(crate) mod unsynced_leaves;
-pub(crate) mod withheld_imports;
+pub(crate) mod leaves;
+pub(crate) mod queue;
+pub(crate) mod removals;
+pub(crate) mod repeated_invitations;
+pub(crate) mod requests;

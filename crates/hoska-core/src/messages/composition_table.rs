@@ -2,9 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::{EventId, Topic, codec};
-
-use crate::check_length;
 use hoska_base::Error;
 use hoska_base::model::{
     Attachment, CompositionAddress, CompositionFields, CompositionFile, Location,
@@ -13,6 +10,10 @@ use hoska_base::model::{
 use hoska_gate::Batch;
 use hoska_input::NewFile;
 use hoska_store::decode;
+use hoska_wire::{EventId, Topic, codec};
+
+use crate::arguments::check_length;
+use crate::transaction::Transaction;
 
 const MAX_ID_LENGTH: usize = 64;
 
@@ -24,16 +25,6 @@ pub(super) struct CompositionRecord {
     /// Set if it has an edited draft: the readers that `fields.excluded_user_ids` accounts for.
     pub known_users: Option<BTreeSet<UserId>>,
     files: Vec<CompositionFile>,
-}
-
-/// Lists the IDs of a group's compositions, oldest first.
-pub(super) fn list_composition_ids(gate: &Batch, topic: Topic) -> Result<Vec<String>, Error> {
-    let query = "SELECT id FROM compositions WHERE topic = ? ORDER BY number";
-    Ok(gate.query_all(query, [topic.0], |row| row.get(0))?)
-}
-
-pub(crate) fn has_composition(gate: &Batch, topic: Topic) -> Result<bool, Error> {
-    Ok(gate.has_row("SELECT 1 FROM compositions WHERE topic = ?", [topic.0])?)
 }
 
 impl CompositionRecord {
@@ -177,6 +168,27 @@ impl CompositionRecord {
     }
 }
 
+/// Lists the IDs of a group's compositions, oldest first.
+pub(super) fn list_composition_ids(gate: &Batch, topic: Topic) -> Result<Vec<String>, Error> {
+    let query = "SELECT id FROM compositions WHERE topic = ? ORDER BY number";
+    Ok(gate.query_all(query, [topic.0], |row| row.get(0))?)
+}
+
+pub(crate) fn has_composition(gate: &Batch, topic: Topic) -> Result<bool, Error> {
+    Ok(gate.has_row("SELECT 1 FROM compositions WHERE topic = ?", [topic.0])?)
+}
+
 fn format_file_id(number: i64) -> String {
     format!("{number:016x}")
+}
+
+/// Deletes a group's compositions with their files.
+pub fn delete_compositions(transaction: &Transaction, topic: Topic) -> Result<(), Error> {
+    for delete in [
+        "DELETE FROM compositions WHERE topic = ?",
+        "DELETE FROM composition_files WHERE topic = ?",
+    ] {
+        transaction.gate.execute(delete, [topic.0])?;
+    }
+    Ok(())
 }

@@ -2,12 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use hoska_wire::{Topic, codec};
-
-use super::composition_table::{CompositionRecord, list_composition_ids};
-use crate::sealing::sends::{check_file, check_message};
-use crate::transaction::Transaction;
-use crate::{Engine, check_length};
 use hoska_base::Error;
 use hoska_base::model::{
     Composition, CompositionAddress, CompositionFields, CompositionFile, CompositionSend, GroupId,
@@ -15,229 +9,158 @@ use hoska_base::model::{
 };
 use hoska_input::NewFile;
 use hoska_store::reserve::Priority;
+use hoska_wire::{Topic, codec};
+
+use crate::arguments::check_length;
+use crate::messages::composition_table::{CompositionRecord, list_composition_ids};
+use crate::messages::{direct, send_keys, sends};
+use crate::tasks::{change_reports, queued_changes};
+use crate::transaction::Transaction;
 
 /// Above the members of the largest group.
-const MAX_EXCLUDED_USER_COUNT: usize = 10_000;
-const CLIENT_KEY_CONTEXT: &str = "hoska 2027-01 client key";
+pub const MAX_EXCLUDED_USER_COUNT: usize = 10_000;
 
-impl Engine {
-    /// Returns a secret key with which a client can encrypt input that the device has not stored yet.
-    /// It is the same at every start, and protects nothing else.
-    pub fn get_client_key(&self) -> [u8; 32] {
-        blake3::derive_key(CLIENT_KEY_CONTEXT, self.memory.secrets.seed())
+/// See [`crate::Engine::list_compositions`].
+pub fn list_compositions(
+    transaction: &mut Transaction,
+    group_id: GroupId,
+) -> Result<Vec<Composition>, Error> {
+    transaction.groups.get_joined_group(group_id)?;
+    let ids = list_composition_ids(&transaction.gate, group_id)?.into_iter();
+    ids.map(|id| {
+        let address = CompositionAddress { group_id, composition_id: Some(id) };
+        let record = load_record(transaction, address)?;
+        describe_record(transaction, &record)
+    })
+    .collect()
+}
+
+/// See [`crate::Engine::get_composition`].
+pub fn get_composition(
+    transaction: &mut Transaction,
+    address: impl Into<CompositionAddress>,
+) -> Result<Composition, Error> {
+    let record = load_record(transaction, address.into())?;
+    describe_record(transaction, &record)
+}
+
+/// See [`crate::Engine::update_composition`].
+pub fn update_composition(
+    transaction: &mut Transaction,
+    address: impl Into<CompositionAddress>,
+    fields: &CompositionFields,
+    expected_version: Option<&str>,
+) -> Result<Composition, Error> {
+    let mut record = load_record(transaction, address.into())?;
+    let stored = describe_record(transaction, &record)?;
+    // The stored list belongs to the content, and ends with it.
+    let is_empty = *fields == CompositionFields::default() && stored.files.is_empty();
+    let requested_ids = fields.excluded_user_ids.clone().or(is_empty.then(Vec::new));
+    let excluded_user_ids = requested_ids.clone().or(stored.fields.excluded_user_ids.clone());
+    let excluded_user_ids = excluded_user_ids.filter(|ids| !ids.is_empty());
+    record.fields = CompositionFields { excluded_user_ids, ..fields.clone() };
+    if stored.fields != record.fields {
+        check_version(&stored, expected_version)?;
     }
-
-    /// Lists a group's compositions that are not empty, oldest first.
-    pub fn list_compositions(&mut self, group_id: GroupId) -> Result<Vec<Composition>, Error> {
-        self.transact(|transaction| {
-            transaction.groups.get_joined_group(group_id)?;
-            let ids = list_composition_ids(&transaction.gate, group_id)?.into_iter();
-            ids.map(|id| {
-                let address = CompositionAddress { group_id, composition_id: Some(id) };
-                let record = load_record(transaction, address)?;
-                describe_record(transaction, &record)
-            })
-            .collect()
-        })
+    *transaction.has_erased_secret |= !fields.text.starts_with(&stored.fields.text)
+        || stored.fields.location.is_some_and(|it| fields.location != Some(it));
+    let topic = record.topic();
+    if let (Some(ids), Some(known_users)) = (requested_ids, &mut record.known_users) {
+        let mut readers = list_readers(transaction, topic)?;
+        readers.retain(|user| {
+            expected_version.is_some() || known_users.contains(user) || ids.contains(user)
+        });
+        *known_users = readers;
     }
+    record.store(&transaction.gate)?;
+    describe_record(transaction, &record)
+}
 
-    /// Returns a composition, which is empty by default.
-    pub fn get_composition(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-    ) -> Result<Composition, Error> {
-        self.transact(|transaction| {
-            let record = load_record(transaction, address.into())?;
-            describe_record(transaction, &record)
-        })
-    }
-
-    /// Replaces everything in a composition except its files.
-    pub fn set_composition(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        fields: &CompositionFields,
-    ) -> Result<Composition, Error> {
-        self.update_composition(address, fields, None)
-    }
-
-    /// Like [`Self::set_composition`], but it fails with [`Error::CompositionChanged`] unless the
-    /// stored composition has `expected_version`, or has `fields` already.
-    ///
-    /// Without `expected_version`, a user who was added during an edit stays excluded until `fields`
-    /// has listed that user once, because the caller may not have seen the addition.
-    pub fn update_composition(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        fields: &CompositionFields,
-        expected_version: Option<&str>,
-    ) -> Result<Composition, Error> {
-        check_message(&fields.text, fields.location)?;
-        let excluded_count = fields.excluded_user_ids.as_ref().map_or(0, Vec::len);
-        check_length("excluded_user_ids", excluded_count, MAX_EXCLUDED_USER_COUNT)?;
-        self.memory.changes.has_user_activity = true;
-        self.transact(|transaction| {
-            let mut record = load_record(transaction, address.into())?;
-            let stored = describe_record(transaction, &record)?;
-            // The stored list belongs to the content, and ends with it.
-            let is_empty = *fields == CompositionFields::default() && stored.files.is_empty();
-            let requested_ids = fields.excluded_user_ids.clone().or(is_empty.then(Vec::new));
-            let excluded_user_ids =
-                requested_ids.clone().or(stored.fields.excluded_user_ids.clone());
-            let excluded_user_ids = excluded_user_ids.filter(|ids| !ids.is_empty());
-            record.fields = CompositionFields { excluded_user_ids, ..fields.clone() };
-            if stored.fields != record.fields {
-                check_version(&stored, expected_version)?;
-            }
-            transaction.memory.has_erased_secret |= !fields.text.starts_with(&stored.fields.text)
-                || stored.fields.location.is_some_and(|it| fields.location != Some(it));
-            let topic = record.topic();
-            if let (Some(ids), Some(known_users)) = (requested_ids, &mut record.known_users) {
-                let mut readers = list_readers(transaction, topic)?;
-                readers.retain(|user| {
-                    expected_version.is_some() || known_users.contains(user) || ids.contains(user)
-                });
-                *known_users = readers;
-            }
-            record.store(&transaction.gate)?;
-            describe_record(transaction, &record)
-        })
-    }
-
-    /// Copies a composition with its files to `copy_id` in the same group, and returns the copy. If
-    /// that one is not empty, it stays as it is, so the call can be repeated.
-    pub fn copy_composition(
-        &mut self,
-        source: impl Into<CompositionAddress>,
-        copy_id: String,
-    ) -> Result<Composition, Error> {
-        self.transact(|transaction| {
-            let source = load_record(transaction, source.into())?;
-            let address =
-                CompositionAddress { group_id: source.topic(), composition_id: Some(copy_id) };
-            let mut copy = load_record(transaction, address)?;
-            if copy.is_empty() {
-                for CompositionFile { file_id, .. } in source.files() {
-                    transaction.priority = Priority::Ordinary;
-                    let file = source.read_file(&transaction.gate, file_id)?;
-                    copy.add_file(&transaction.gate, &file)?;
-                }
-                (copy.fields, copy.known_users) = (source.fields, source.known_users);
-                copy.store(&transaction.gate)?;
-            }
-            describe_record(transaction, &copy)
-        })
-    }
-
-    /// Appends a file to a composition. A photo or video loses its metadata, as in
-    /// [`NewFile::strip_metadata`], unless `keep_metadata` is set.
-    pub fn add_composition_file(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        file: NewFile,
-        keep_metadata: bool,
-    ) -> Result<CompositionFile, Error> {
-        let file = if keep_metadata { file } else { file.strip_metadata()? };
-        check_file(&file)?;
-        self.transact(|transaction| {
+/// See [`crate::Engine::copy_composition`].
+pub fn copy_composition(
+    transaction: &mut Transaction,
+    source: impl Into<CompositionAddress>,
+    copy_id: String,
+) -> Result<Composition, Error> {
+    let source = load_record(transaction, source.into())?;
+    let address = CompositionAddress { group_id: source.topic(), composition_id: Some(copy_id) };
+    let mut copy = load_record(transaction, address)?;
+    if copy.is_empty() {
+        for CompositionFile { file_id, .. } in source.files() {
             transaction.priority = Priority::Ordinary;
-            let mut record = load_record(transaction, address.into())?;
-            let entry = record.add_file(&transaction.gate, &file)?;
-            record.store(&transaction.gate)?;
-            Ok(entry)
-        })
+            let file = source.read_file(&transaction.gate, file_id)?;
+            copy.add_file(&transaction.gate, &file)?;
+        }
+        (copy.fields, copy.known_users) = (source.fields, source.known_users);
+        copy.store(&transaction.gate)?;
     }
+    describe_record(transaction, &copy)
+}
 
-    /// Returns a file of a composition.
-    pub fn read_composition_file(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        file_id: &str,
-    ) -> Result<NewFile, Error> {
-        self.transact(|transaction| {
-            load_record(transaction, address.into())?.read_file(&transaction.gate, file_id)
-        })
-    }
+/// See [`crate::Engine::add_composition_file`].
+pub fn add_composition_file(
+    transaction: &mut Transaction,
+    address: impl Into<CompositionAddress>,
+    file: NewFile,
+) -> Result<CompositionFile, Error> {
+    transaction.priority = Priority::Ordinary;
+    let mut record = load_record(transaction, address.into())?;
+    let entry = record.add_file(&transaction.gate, &file)?;
+    record.store(&transaction.gate)?;
+    Ok(entry)
+}
 
-    /// Removes a file from a composition.
-    pub fn remove_composition_file(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        file_id: &str,
-    ) -> Result<(), Error> {
-        self.transact(|transaction| {
-            let mut record = load_record(transaction, address.into())?;
-            record.remove_file(&transaction.gate, file_id)?;
-            transaction.memory.has_erased_secret = true;
-            record.store(&transaction.gate)
-        })
-    }
+/// See [`crate::Engine::read_composition_file`].
+pub fn read_composition_file(
+    transaction: &mut Transaction,
+    address: impl Into<CompositionAddress>,
+    file_id: &str,
+) -> Result<NewFile, Error> {
+    load_record(transaction, address.into())?.read_file(&transaction.gate, file_id)
+}
 
-    /// Sends `request`, clears the composition's fields and removes the sent files, all atomically.
-    ///
-    /// The location is one message and each file is another. The first message has the text and the
-    /// urgency. A repeated `idempotency_key` returns the same operations and changes nothing.
-    pub fn send_composition(
-        &mut self,
-        address: impl Into<CompositionAddress>,
-        request: CompositionSend,
-    ) -> Result<Vec<OperationId>, Error> {
-        let address = address.into();
-        self.transact_with_retry(|transaction| {
-            let record = load_record(transaction, address.clone())?;
-            match find_repeated_send(transaction, &record, &request)? {
-                Some(operation_ids) => Ok(operation_ids),
-                None => send_record(transaction, record, request.clone()),
-            }
-        })
-    }
+/// See [`crate::Engine::remove_composition_file`].
+pub fn remove_composition_file(
+    transaction: &mut Transaction,
+    address: impl Into<CompositionAddress>,
+    file_id: &str,
+) -> Result<(), Error> {
+    let mut record = load_record(transaction, address.into())?;
+    record.remove_file(&transaction.gate, file_id)?;
+    *transaction.has_erased_secret = true;
+    record.store(&transaction.gate)
+}
 
-    /// Like [`Self::move_operation`], to the oldest composition of `group_id`, which defaults to the
-    /// send's own group.
-    pub fn edit_operation(
-        &mut self,
-        operation_id: OperationId,
-        group_id: Option<GroupId>,
-    ) -> Result<Composition, Error> {
-        self.move_operation(operation_id, group_id, None)
+/// See [`crate::Engine::move_operation`].
+pub fn move_operation(
+    transaction: &mut Transaction,
+    operation_id: OperationId,
+    group_id: Option<GroupId>,
+    composition_id: Option<String>,
+) -> Result<Composition, Error> {
+    let (source, draft) = transaction.operations.get_draft(operation_id)?;
+    let group_id = group_id.unwrap_or(source);
+    let mut record = load_record(transaction, CompositionAddress { group_id, composition_id })?;
+    if !record.is_empty() {
+        return Err(Error::CompositionInUse);
     }
-
-    /// Cancels a queued or failed send and moves its content to a composition, atomically. It fails
-    /// with [`Error::CompositionInUse`] unless that one is empty. In another conversation, the parent
-    /// is dropped.
-    pub fn move_operation(
-        &mut self,
-        operation_id: OperationId,
-        group_id: Option<GroupId>,
-        composition_id: Option<String>,
-    ) -> Result<Composition, Error> {
-        self.transact(|transaction| {
-            let (source, draft) = transaction.operations.get_draft(operation_id)?;
-            let group_id = group_id.unwrap_or(source);
-            let mut record =
-                load_record(transaction, CompositionAddress { group_id, composition_id })?;
-            if !record.is_empty() {
-                return Err(Error::CompositionInUse);
-            }
-            record.fields.text.clone_from(&draft.text);
-            record.fields.urgent = draft.is_urgent();
-            record.fields.location = draft.get_location();
-            let is_same_conversation = transaction.is_same_conversation(group_id, source)?;
-            if is_same_conversation {
-                let later_users = transaction.list_later_users(source, operation_id)?;
-                record.fields.parent = draft.get_parent();
-                record.fields.excluded_user_ids =
-                    Some(BTreeSet::from_iter(later_users).into_iter().collect());
-            }
-            transaction.cancel_draft(operation_id, &draft)?;
-            if is_same_conversation {
-                record.known_users = Some(list_readers(transaction, group_id)?);
-            }
-            draft.file.map(|file| record.add_file(&transaction.gate, &file)).transpose()?;
-            record.store(&transaction.gate)?;
-            describe_record(transaction, &record)
-        })
+    record.fields.text.clone_from(&draft.text);
+    record.fields.urgent = draft.is_urgent();
+    record.fields.location = draft.get_location();
+    let is_same_conversation = direct::is_same_conversation(transaction, group_id, source)?;
+    if is_same_conversation {
+        let later_users = change_reports::list_later_users(transaction, source, operation_id)?;
+        record.fields.parent = draft.get_parent();
+        record.fields.excluded_user_ids =
+            Some(BTreeSet::from_iter(later_users).into_iter().collect());
     }
+    sends::cancel_draft(transaction, operation_id, &draft)?;
+    if is_same_conversation {
+        record.known_users = Some(list_readers(transaction, group_id)?);
+    }
+    draft.file.map(|file| record.add_file(&transaction.gate, &file)).transpose()?;
+    record.store(&transaction.gate)?;
+    describe_record(transaction, &record)
 }
 
 fn load_record(
@@ -278,18 +201,21 @@ fn find_repeated_send(
     let destination = request.group_id.unwrap_or(record.topic());
     let CompositionFields { text, urgent, location, .. } = request.fields.clone();
     let message = NewMessage { text, urgent, location, ..NewMessage::default() };
-    let candidates = transaction.list_repetition_candidates(destination, 1)?;
+    let candidates = direct::list_repetition_candidates(transaction, destination, 1)?;
     let is_equal = |transaction: &mut Transaction, topic, id| match &request.file_ids[..] {
-        [] => transaction.has_content(topic, id, (&message, None)),
+        [] => direct::has_content(transaction, topic, id, (&message, None)),
         // A send consumes its files, and their IDs are never used again.
         file_ids => Ok(!file_ids.iter().all(|id| record.has_file(id))),
     };
-    let topic = transaction
-        .find_keyed_group(destination, &candidates, key, is_equal)?
+    let topic = direct::find_keyed_group(transaction, destination, &candidates, key, is_equal)?
         .unwrap_or(destination);
     let mut ids = Vec::new();
     for index in 0..=MAX_COMPOSITION_FILE_COUNT {
-        ids.push(transaction.find_keyed_operation(topic, &derive_part_key(key, index))?);
+        ids.push(send_keys::find_keyed_operation(
+            transaction,
+            topic,
+            &derive_part_key(key, index),
+        )?);
     }
     match &ids[..] {
         [Some(_), ..] => Ok(Some(ids.into_iter().flatten().collect())),
@@ -340,9 +266,9 @@ fn send_record(
     }
     record.store(&transaction.gate)?;
     let last_position = transaction.operations.get_last_operation_position()?;
-    let precedes_leave = excluded_user_ids.contains(&transaction.get_user_id()?);
-    let operation_ids = transaction.send(destination, sends, precedes_leave)?;
-    transaction.move_drafts_ahead(destination, last_position, &excluded_user_ids)?;
+    let precedes_leave = excluded_user_ids.contains(&transaction.profile.get_user_id()?);
+    let operation_ids = sends::send(transaction, destination, sends, precedes_leave)?;
+    queued_changes::move_drafts_ahead(transaction, destination, last_position, &excluded_user_ids)?;
     Ok(operation_ids)
 }
 
@@ -350,9 +276,9 @@ fn send_record(
 fn list_readers(transaction: &mut Transaction, topic: Topic) -> Result<BTreeSet<UserId>, Error> {
     let group = transaction.groups.get_joined_group(topic)?;
     let mut users = BTreeSet::from_iter(group.get_current_view().members.iter().map(|it| it.user));
-    let changes = transaction.describe_queued_changes(topic)?;
+    let changes = change_reports::describe_queued_changes(transaction, topic)?;
     users.extend(changes.iter().filter(|it| it.error.is_none()).map(|it| it.user_id));
-    users.remove(&transaction.get_user_id()?);
+    users.remove(&transaction.profile.get_user_id()?);
     Ok(users)
 }
 
@@ -371,7 +297,7 @@ fn check_not_added(
     users: &[UserId],
 ) -> Result<(), Error> {
     let (own_user, group) =
-        (transaction.get_user_id()?, transaction.groups.get_joined_group(topic)?);
+        (transaction.profile.get_user_id()?, transaction.groups.get_joined_group(topic)?);
     let view = group.get_current_view();
     let mut others = users.iter().filter(|&&user| user != own_user);
     match others.find_map(|&user| view.find_member(user)) {
@@ -395,5 +321,18 @@ fn derive_part_key(key: &str, index: usize) -> String {
     match index {
         0 => key.to_owned(),
         _ => format!("{}/{index}", blake3::hash(key.as_bytes())),
+    }
+}
+
+/// See [`crate::Engine::send_composition`].
+pub fn send_composition(
+    transaction: &mut Transaction,
+    address: CompositionAddress,
+    request: &CompositionSend,
+) -> Result<Vec<OperationId>, Error> {
+    let record = load_record(transaction, address)?;
+    match find_repeated_send(transaction, &record, request)? {
+        Some(operation_ids) => Ok(operation_ids),
+        None => send_record(transaction, record, request.clone()),
     }
 }

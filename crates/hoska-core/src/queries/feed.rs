@@ -1,113 +1,84 @@
 //! The gate's feed, with the kind and the dependencies of each event.
 
-use hoska_gate::Entry;
-use hoska_group::{Action, ControlEvent, ControlKey};
-use hoska_wire::envelope::{Preamble, SealKind};
-use hoska_wire::{Class, Envelope, EventId};
-
-use crate::Engine;
-use crate::events::records::{Annotation, parse_envelope};
-use crate::paging::check_limit;
-use crate::transaction::Transaction;
 use hoska_base::Error;
 use hoska_base::model::{
     Change, EventKind, FeedEntry, MembershipAction, MembershipChange, MembershipEvent, Role,
-    Sequence,
 };
+use hoska_gate::Entry;
+use hoska_group::{Action, ControlEvent, ControlKey};
 use hoska_store::decode;
+use hoska_wire::envelope::{Preamble, SealKind};
+use hoska_wire::{Class, Envelope, EventId};
 
-/// The envelopes that are in memory at once while a page of the feed is read.
-const MAX_READ_BYTES: usize = 1 << 20;
+use crate::events::records::{Annotation, parse_envelope};
+use crate::history::duplicates;
+use crate::transaction::Transaction;
 
-impl Engine {
-    /// Reads up to `limit` entries with a sequence above `after`.
-    pub fn read_feed(
-        &mut self,
-        mut after: Sequence,
-        limit: usize,
-    ) -> Result<Vec<FeedEntry>, Error> {
-        check_limit(limit)?;
-        self.check_sequence(after)?;
-        let last_sequence = self.get_feed_sequence();
-        let mut entries = Vec::new();
-        self.transact(|transaction| {
-            while entries.len() < limit && after < last_sequence {
-                let page =
-                    transaction.gate.read_feed(after, limit - entries.len(), MAX_READ_BYTES)?;
-                let last = page.last().map_or(after, |entry| entry.sequence);
-                let duplicates = transaction.list_duplicate_entries(after, last)?;
-                for entry in page {
-                    after = entry.sequence;
-                    let is_duplicate = duplicates.binary_search(&after).is_ok();
-                    entries.push(transaction.build_feed_entry(entry, is_duplicate)?);
+pub fn build_feed_entry(
+    transaction: &Transaction,
+    entry: Entry,
+    mut is_duplicate: bool,
+) -> Result<FeedEntry, Error> {
+    let Entry { sequence, change, id, annotation, mut payload } = entry;
+    let (mut dependencies, mut reason, mut membership) = (Vec::new(), None, None);
+    let change = match change {
+        hoska_gate::Change::Applied => {
+            let envelope = parse_envelope(id, payload.clone())?;
+            dependencies.extend(envelope.header().iter_dependencies());
+            match decode(&annotation)? {
+                // The key's view implies the group and the grant, so the header omits them.
+                Annotation::Message { grant, .. } | Annotation::Chunk { grant } => {
+                    let create_id = EventId(envelope.topic().0);
+                    dependencies.push(create_id);
+                    dependencies.extend((grant != create_id).then_some(grant));
                 }
-            }
-            Ok(entries)
-        })
-    }
-}
-
-impl Transaction<'_> {
-    fn build_feed_entry(&self, entry: Entry, mut is_duplicate: bool) -> Result<FeedEntry, Error> {
-        let Entry { sequence, change, id, annotation, mut payload } = entry;
-        let (mut dependencies, mut reason, mut membership) = (Vec::new(), None, None);
-        let change = match change {
-            hoska_gate::Change::Applied => {
-                let envelope = parse_envelope(id, payload.clone())?;
-                dependencies.extend(envelope.header().iter_dependencies());
-                match decode(&annotation)? {
-                    // The key's view implies the group and the grant, so the header omits them.
-                    Annotation::Message { grant, .. } | Annotation::Chunk { grant } => {
-                        let create_id = EventId(envelope.topic().0);
-                        dependencies.push(create_id);
-                        dependencies.extend((grant != create_id).then_some(grant));
-                    }
-                    Annotation::Control { control_key } => {
-                        membership = describe_control_event(&envelope, &control_key)?;
-                    }
-                    Annotation::Notice => {}
+                Annotation::Control { control_key } => {
+                    membership = describe_control_event(&envelope, &control_key)?;
                 }
-                Change::Applied
+                Annotation::Notice => {}
             }
-            hoska_gate::Change::Opaque => {
-                dependencies.extend(parse_envelope(id, payload.clone())?.header().key_id());
-                Change::Opaque
+            Change::Applied
+        }
+        hoska_gate::Change::Opaque => {
+            dependencies.extend(parse_envelope(id, payload.clone())?.header().key_id());
+            Change::Opaque
+        }
+        hoska_gate::Change::Rejected => {
+            reason = Some(String::from_utf8(annotation).map_err(Error::from_corruption)?);
+            Change::Rejected
+        }
+        hoska_gate::Change::Expired => Change::Expired,
+        hoska_gate::Change::Flagged => {
+            payload = transaction.gate.find_payload(id)?.unwrap_or_default();
+            if let Some(Entry { sequence, .. }) = transaction.gate.find_entry(id)? {
+                is_duplicate =
+                    !duplicates::list_duplicate_entries(transaction, sequence - 1, sequence)?
+                        .is_empty();
             }
-            hoska_gate::Change::Rejected => {
-                reason = Some(String::from_utf8(annotation).map_err(Error::from_corruption)?);
-                Change::Rejected
-            }
-            hoska_gate::Change::Expired => Change::Expired,
-            hoska_gate::Change::Flagged => {
-                payload = self.gate.find_payload(id)?.unwrap_or_default();
-                if let Some(Entry { sequence, .. }) = self.gate.find_entry(id)? {
-                    is_duplicate = !self.list_duplicate_entries(sequence - 1, sequence)?.is_empty();
-                }
-                Change::Flagged
-            }
-        };
-        let preamble = Preamble::parse(id, &payload).map_err(Error::from_corruption)?;
-        let kind = match (preamble.seal_kind, preamble.class) {
-            (SealKind::Root, _) => EventKind::Create,
-            (SealKind::Key, _) => EventKind::Key,
-            (SealKind::Inbox, _) => EventKind::Notice,
-            (SealKind::Member, Class::Control) => EventKind::Membership,
-            (SealKind::Member, Class::Urgent | Class::Message) => EventKind::Message,
-            (SealKind::Member, Class::Bulk) => EventKind::Chunk,
-        };
-        let group_id = (kind != EventKind::Notice).then_some(preamble.topic);
-        Ok(FeedEntry {
-            sequence,
-            change,
-            event_id: id,
-            kind,
-            group_id,
-            dependencies,
-            reason,
-            is_duplicate,
-            membership,
-        })
-    }
+            Change::Flagged
+        }
+    };
+    let preamble = Preamble::parse(id, &payload).map_err(Error::from_corruption)?;
+    let kind = match (preamble.seal_kind, preamble.class) {
+        (SealKind::Root, _) => EventKind::Create,
+        (SealKind::Key, _) => EventKind::Key,
+        (SealKind::Inbox, _) => EventKind::Notice,
+        (SealKind::Member, Class::Control) => EventKind::Membership,
+        (SealKind::Member, Class::Urgent | Class::Message) => EventKind::Message,
+        (SealKind::Member, Class::Bulk) => EventKind::Chunk,
+    };
+    let group_id = (kind != EventKind::Notice).then_some(preamble.topic);
+    Ok(FeedEntry {
+        sequence,
+        change,
+        event_id: id,
+        kind,
+        group_id,
+        dependencies,
+        reason,
+        is_duplicate,
+        membership,
+    })
 }
 
 fn describe_control_event(

@@ -1,6 +1,6 @@
 //! The reads of an application that combine several layers.
 
-mod feed;
-mod groups;
-mod operations;
-mod status;
+pub(crate) mod feed;
+pub(crate) mod operations;
+pub(crate) mod status;
+pub(crate) mod summaries;

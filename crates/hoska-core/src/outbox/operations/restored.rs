@@ -1,4 +1,4 @@
-//! The drafts of a restored or copied store, which are never sealed. See `sealing/restored_drafts.rs`.
+//! The drafts of a restored or copied store, which are never sealed. See `authoring/restored_drafts.rs`.
 
 use const_format::formatcp;
 use hoska_base::Error;

@@ -1,0 +1,17 @@
+//! The applied messages, and what is derived from them: marks, copies, read state and acknowledgments.
+
+pub(crate) mod acknowledgments;
+pub(crate) mod attachments;
+pub(crate) mod chains;
+pub(crate) mod completion;
+pub(crate) mod deletions;
+pub(crate) mod draft_identity;
+pub(crate) mod duplicates;
+pub(crate) mod late;
+pub(crate) mod marks;
+pub(crate) mod positions;
+pub(crate) mod read_state;
+pub(crate) mod retention;
+pub(crate) mod stored;
+pub(crate) mod unread_counts;
+pub(crate) mod urgent_marks;

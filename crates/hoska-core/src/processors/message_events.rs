@@ -1,0 +1,164 @@
+//! The processor of messages and attachment chunks.
+
+use std::time::Duration;
+
+use hoska_base::Error;
+use hoska_gate::{Candidate, Condition, Ready};
+use hoska_group::{Author, Group, Message, Rejection};
+use hoska_wire::{Class, Envelope, EventId, codec};
+
+use crate::events::ConditionKind;
+use crate::events::records::{Annotation, parse_intact};
+use crate::groups::keyring::{KeyAccess, ReadKey};
+use crate::groups::verifier::Unverified;
+use crate::history::{acknowledgments, chains, duplicates, late, stored, unread_counts};
+use crate::transaction::Transaction;
+
+/// Holds or settles the message, or queues it for verification.
+pub fn process_message(
+    transaction: &mut Transaction,
+    candidate: Candidate,
+    envelope: Envelope,
+    key_id: EventId,
+) -> Result<(), Error> {
+    let Some(ready) = transaction.gate.check(candidate, [key_id])? else { return Ok(()) };
+    let header = envelope.header();
+    let rejection = match stored::get_key_access(transaction, envelope.topic(), key_id)? {
+        KeyAccess::Invalid => Rejection::InvalidDependency(key_id),
+        KeyAccess::Unentitled(expected) if expected != header.epoch => {
+            Rejection::WrongEpoch { actual: header.epoch, expected }
+        }
+        // It does not wait for its parent, or a reply would wait for a whole unreadable thread.
+        KeyAccess::Unentitled(_) => {
+            request_opaque_parent(transaction, &envelope)?;
+            return Ok(transaction.gate.settle_opaque(ready)?);
+        }
+        KeyAccess::Missing => {
+            return Ok(transaction
+                .gate
+                .hold(ready, Condition { id: key_id, condition_kind: ConditionKind::SECRET })?);
+        }
+        KeyAccess::Readable(key) => {
+            // A parent that is in this batch is checked when this message's turn comes.
+            let parent =
+                header.dependencies.first().filter(|&&id| !transaction.gate.is_unresolved(id));
+            if let Some(ready) = transaction.gate.check(ready.into(), parent.copied())? {
+                transaction.verifier.push(Unverified { candidate: ready.into(), envelope, key });
+            }
+            return Ok(());
+        }
+    };
+    Ok(transaction.gate.reject(ready, &rejection.to_string())?)
+}
+
+/// The author of a further reply must upload the whole thread to a fallback replica, or after
+/// it has expired.
+fn request_opaque_parent(transaction: &mut Transaction, envelope: &Envelope) -> Result<(), Error> {
+    let Some(&parent) = envelope.header().dependencies.first() else { return Ok(()) };
+    Ok(transaction.gate.request(parent, envelope.topic(), Duration::ZERO)?)
+}
+
+/// Requests the threads above the opaque messages that an earlier version has stored.
+pub fn request_migrated_threads(transaction: &mut Transaction) -> Result<(), Error> {
+    let mut prefixes = Vec::new();
+    for topic in transaction.groups.list_live_groups()? {
+        prefixes.extend(transaction.buckets.list_unapplied_prefixes(topic)?);
+    }
+    for prefix in prefixes {
+        for id in transaction.gate.list_opaque(&prefix.0)? {
+            // A damaged event must not keep the store from opening.
+            if let Some(payload) = transaction.gate.find_payload(id)?
+                && let Some(envelope) = parse_intact(id, payload)
+                && envelope.header().class != Class::Control
+            {
+                request_opaque_parent(transaction, &envelope)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks the dependencies and the parent of an authentic message, and applies it.
+pub fn apply_message(
+    transaction: &mut Transaction,
+    candidate: Candidate,
+    envelope: &Envelope,
+    key: &ReadKey,
+    message: &Message,
+) -> Result<(), Error> {
+    let Some(ready) = transaction.gate.check(candidate, envelope.header().iter_dependencies())?
+    else {
+        return Ok(());
+    };
+    let (Some(group), Some(author)) = (
+        transaction.groups.find_group(envelope.topic())?,
+        key.view.get_author(message.author_index),
+    ) else {
+        return Ok(transaction.gate.reject(ready, &Rejection::NotLive.to_string())?);
+    };
+    for &parent_id in &envelope.header().dependencies {
+        let parent = transaction
+            .records
+            .find_envelope(parent_id)?
+            .ok_or(Rejection::InvalidParent(parent_id));
+        if let Err(rejection) = parent.and_then(|parent| group.check_parent(key.view.id, &parent)) {
+            return Ok(transaction.gate.reject(ready, &rejection.to_string())?);
+        }
+    }
+    if envelope.header().class == Class::Bulk {
+        let annotation = Annotation::Chunk { grant: author.grant };
+        return Ok(transaction.gate.settle(ready, &codec::encode(&annotation))?);
+    }
+    let is_live = group.is_live(author.author);
+    let is_marked = !is_live
+        && late::extends_marked_message(
+            transaction,
+            &group,
+            author.author,
+            envelope.id(),
+            message,
+        )?;
+    let is_incoming =
+        transaction.profile.get_author().is_some_and(|own| own.user != author.author.user);
+    record_message(
+        transaction,
+        ready,
+        &group,
+        envelope,
+        (author.author, author.grant),
+        message,
+        is_incoming,
+    )?;
+    if is_marked {
+        late::set_late_mark(transaction, group.id(), author.author, envelope.id(), true)?;
+    } else if !is_live {
+        transaction.late_authors.insert((group.id(), author.author));
+    }
+    acknowledgments::update_acknowledgments(transaction, &group, author, envelope)
+}
+
+fn record_message(
+    transaction: &mut Transaction,
+    ready: Ready,
+    group: &Group,
+    envelope: &Envelope,
+    (author, grant): (Author, EventId),
+    message: &Message,
+    is_incoming: bool,
+) -> Result<(), Error> {
+    let counter = message.counter;
+    transaction.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
+    chains::extend_chain(transaction, group.id(), author, envelope.id(), message)?;
+    let sequence = transaction.gate.get_counts().last_sequence;
+    let bucket = transaction.buckets.edit_bucket(envelope)?;
+    bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
+    bucket.last_sequence = sequence;
+    if is_incoming {
+        unread_counts::record_incoming_message(transaction, envelope, &message.content, sequence)?;
+    }
+    transaction.active_groups.insert(group.id());
+    if let Some(operation_id) = message.operation_id {
+        duplicates::deduplicate_draft(transaction, group.id(), author, operation_id, sequence)?;
+    }
+    Ok(())
+}
