@@ -58,4 +58,5 @@ The second did report a revocation by a device that an earlier offline reset had
 The protocol counts only an independent restoration, and the refusal names who can make one. The checker now accepts that an admin writes nothing if an exclusion objects to one of its grants or their authorities,
 and goes on to the next admin. That was wider than the protocol's rule, and a review rejected it. The model now walks from the admin through its granters for each key that lacks the absent user, as the protocol does.
 Seed 5122000178 failed `BlockerHasExit` by the same refusal, so that checker uses the same rule. It is still wider in one respect: it takes every key that lacks the user, not only those of the gap.
-A second review rejected this version too, and that is not corrected. It also passes over an admin whose own gap was restored independently, all gaps if one is dependent, and any live grant instead of the restoration's authority.
+A second review rejected this version too. It also passed over an admin whose own gap was restored independently, all gaps if one was dependent, and any live grant instead of the restoration's authority.
+The third version corrects those four. It follows one authority chain at a time, judges only the keys that the user missed while dropped, and excuses a refusal only if no grant of the admin would do for any remaining gap.

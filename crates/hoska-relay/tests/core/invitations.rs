@@ -90,6 +90,23 @@ fn invitation_survives_with_any_relay_that_has_signed_for_a_message() {
     }
 }
 
+/// A known limit: only the replicas of the inbox store an invitation that no key carries.
+#[test]
+#[should_panic(expected = "the invitation is lost")]
+fn invitation_that_a_forwarder_has_uploaded_survives_with_a_primary_of_its_group() {
+    let mut fixture = Fixture::start();
+    fixture.group.control_events.truncate(2);
+    let (cluster, signer) = (&mut fixture.cluster, fixture.ranking[0]);
+    cluster.save_events(0, &fixture.group.control_events);
+    let forwarder = cluster.connect_device(0);
+    cluster.devices[forwarder].is_repairing = true;
+    let request =
+        cluster.devices[forwarder].send_publish(std::slice::from_ref(&fixture.invitation));
+    assert!(cluster.wait_for_outcome(forwarder, request).is_saved());
+    cluster.run_seconds(2);
+    fixture.check_survival(signer);
+}
+
 #[test]
 fn primary_replica_that_is_catching_up_signs_only_with_the_invitation() {
     let mut fixture = Fixture::start();

@@ -9,10 +9,10 @@ use hoska_device::model::{BlockerKind, GroupDetails, Role};
 use hoska_wire::Topic;
 
 use super::blockers::list_hidden_exclusions;
-use super::membership_gaps::count_missed_messages;
+use super::membership_gaps::{count_missed_messages, is_dropped_under};
 use super::reachability::list_sides;
 use super::{DELIVERY_TIMEOUT, ensure};
-use crate::model::Id;
+use crate::model::{EventSet, History, Id};
 use crate::scenario::Step;
 use crate::{Simulation, Summary, Violation};
 
@@ -57,7 +57,7 @@ fn check_draft(
             BlockerKind::Dropped => {
                 let (user, events) = (record.author.user, &admin.control_events[&topic]);
                 history.evaluate_view(events).dropped_users.contains(&user)
-                    && !history.is_restoration_dependent(admin.author.user, user, events)
+                    && can_restore_user(history, admin.author.user, user, events)
             }
             BlockerKind::RevertedExclusion => {
                 !admin.list_reverted_users(history, topic).is_empty()
@@ -110,10 +110,9 @@ fn check_restoration(
         // A restoration that would not be independent is refused.
         let record = &simulation.records[device];
         let events = &record.control_events[&topic];
-        let is_dependent = |&user: &Id| {
-            simulation.history.is_restoration_dependent(record.author.user, user, events)
-        };
-        if events.len() == control_count && gaps.iter().any(is_dependent) {
+        let is_dependent =
+            |&user: &Id| !can_restore_user(&simulation.history, record.author.user, user, events);
+        if events.len() == control_count && !gaps.is_empty() && gaps.iter().all(is_dependent) {
             summary.count("restorations refused as not independent", 1);
             continue;
         }
@@ -125,6 +124,17 @@ fn check_restoration(
         summary.count("restorations that have closed every gap", 1);
     }
     Ok(())
+}
+
+/// Returns whether `admin` can independently restore each key that `user` has missed while dropped.
+fn can_restore_user(history: &History, admin: Id, user: Id, events: &EventSet) -> bool {
+    let grants = Vec::from_iter(events.iter().filter(|&&id| history.get_control(id).grants(user)));
+    let is_missed = |&key: &Id| {
+        history.get_control(key).get_authority().is_none()
+            && !history.is_entitled(user, key, events)
+            && grants.iter().any(|&&grant| is_dropped_under(history, user, grant, key))
+    };
+    events.iter().copied().filter(is_missed).all(|key| history.can_restore(admin, key, events))
 }
 
 /// Lists the members that have missed a message which `device` has applied.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::expectations::was_saved_first;
 use crate::Simulation;
-use crate::model::{Body, EventSet, Id};
+use crate::model::{Body, EventSet, History, Id};
 
 /// Adds the gaps of every group to the summary.
 pub fn count_gaps(simulation: &mut Simulation) {
@@ -41,14 +41,17 @@ pub fn count_missed_messages(
                 && view.iter_removals(user, id).all(|it| view.is_void(it))
         }));
         for (&key, count) in &message_counts {
-            let is_dropped = |&grant: &Id| {
-                let past = &history.get_control(grant).past | &history.get_control(key).past;
-                history.evaluate_view(&past).dropped_users.contains(&user)
-            };
+            let is_dropped = |&grant: &Id| is_dropped_under(history, user, grant, key);
             if !history.is_entitled(user, key, events) && grants.iter().any(is_dropped) {
                 *missed_counts.entry(user).or_default() += count;
             }
         }
     }
     missed_counts
+}
+
+/// Returns whether `key` would have `user` as dropped if it followed `grant`.
+pub fn is_dropped_under(history: &History, user: Id, grant: Id, key: Id) -> bool {
+    let past = &history.get_control(grant).past | &history.get_control(key).past;
+    history.evaluate_view(&past).dropped_users.contains(&user)
 }

@@ -75,35 +75,6 @@ impl History {
             .collect()
     }
 
-    /// Returns whether a restoration of `user` by `admin` would not be independent for some key among
-    /// `events` that lacks `user`.
-    pub fn is_restoration_dependent(&self, admin: Id, user: Id, events: &EventSet) -> bool {
-        let view = self.evaluate_view(events);
-        let is_dependent = |key: Id| {
-            let (key_view, mut pending, mut visited) =
-                (self.get_view(key), vec![admin], BTreeSet::new());
-            while let Some(admin) = pending.pop() {
-                if key_view.members.contains(&admin) || !visited.insert(admin) {
-                    continue;
-                }
-                for (id, _) in view.iter_grants(admin) {
-                    let grant = self.get_control(id);
-                    let Some(authority) = grant.get_authority() else { continue };
-                    let objections = self.list_objections(id, authority, events, &view);
-                    let mut carriers = objections.iter().flat_map(|it| &it.carriers);
-                    if carriers.any(|&carrier| self.precedes(carrier, key)) {
-                        return true;
-                    }
-                    pending.extend(view.is_grant_live(admin, id).then_some(grant.author.user));
-                }
-            }
-            false
-        };
-        let mut keys =
-            events.iter().copied().filter(|&id| self.get_control(id).get_authority().is_none());
-        keys.any(|key| !self.get_view(key).members.contains(&user) && is_dependent(key))
-    }
-
     /// Returns whether a ratification among `events`, void or not, names this `exclusion` of `user`.
     pub(super) fn is_ratified(&self, user: Id, exclusion: Id, events: &EventSet) -> bool {
         self.iter_amendments(events).any(|(_, item)| {

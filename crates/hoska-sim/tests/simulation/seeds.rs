@@ -31,8 +31,8 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_checker() {
         (FIRST_ZONE_SEED, 10),
         (FIRST_BLOCKER_SEED, 20),
     ];
-    for seed in ranges.into_iter().flat_map(|(first, count)| first..first + count) {
-        let (_, result) = run_seed(seed, Verbosity::Silent);
+    let seeds = ranges.into_iter().flat_map(|(first, count)| first..first + count);
+    for (seed, result) in map_in_parallel(seeds, |&seed| run_seed(seed, Verbosity::Silent).1) {
         total.add_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
     for name in [
@@ -74,14 +74,14 @@ fn readmission_of_a_returned_creator_releases_the_blocked_draft() {
 
 #[test]
 fn seeds_whose_cascades_span_many_transactions_keep_every_other_promise() {
-    for seed in 43_000_000..43_000_040 {
+    map_in_parallel(43_000_000..43_000_040, |&seed| {
         let (mut scenario, _) = run_seed(seed, Verbosity::Silent);
         scenario.setup.max_released_count = Some(1);
         // The deadlines are for the product's own limit.
         if let Err(violation) = run_scenario(&scenario, Verbosity::Silent) {
             assert_eq!(violation.promise, Promise::DeliveryDeadline, "seed {seed}: {violation}");
         }
-    }
+    });
 }
 
 #[test]
@@ -128,12 +128,14 @@ fn check_stored_scenarios(
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(directory_name);
     let (mut failures, mut expected_violations) = (Vec::new(), Vec::new());
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    for path in paths.filter(|path| !path.ends_with(".gitkeep")) {
-        let text = fs::read_to_string(&path).unwrap();
+    let paths = paths.filter(|path| !path.ends_with(".gitkeep"));
+    let files = paths.map(|path| (fs::read_to_string(&path).unwrap(), path));
+    let results =
+        map_in_parallel(files, |(text, _)| list_violations(&text.parse().unwrap(), 0..seed_count));
+    for ((text, path), mut violations) in results {
         let expected = text.lines().find_map(|line| line.strip_prefix("# Expected violation: "));
         assert_eq!(expected.is_some(), expects_failure, "{path:?} expects {expected:?}");
         let scenario = text.parse().unwrap();
-        let mut violations = list_violations(&scenario, 0..seed_count);
         if directory_name == "open-violations" && violations.is_empty() {
             let mut offsets = seed_count..MAX_OPEN_SEED_COUNT;
             violations.extend(offsets.find_map(|it| list_violations(&scenario, it..it + 1).pop()));
@@ -164,6 +166,23 @@ fn list_violations(scenario: &Scenario, seed_offsets: Range<u64>) -> Vec<(u64, V
             Vec::from_iter(seed_offsets.map(|offset| scope.spawn(move || find_violation(offset))));
         threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
     })
+}
+
+/// Returns each of `inputs` with its result, in order.
+fn map_in_parallel<T: Sync, R: Send>(
+    inputs: impl Iterator<Item = T>,
+    compute: impl Fn(&T) -> R + Sync,
+) -> Vec<(T, R)> {
+    let inputs = Vec::from_iter(inputs);
+    let thread_count = thread::available_parallelism().unwrap().get().div_ceil(4);
+    let results: Vec<R> = thread::scope(|scope| {
+        let chunks = inputs.chunks(inputs.len().div_ceil(thread_count).max(1));
+        let threads = Vec::from_iter(
+            chunks.map(|chunk| scope.spawn(|| Vec::from_iter(chunk.iter().map(&compute)))),
+        );
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    inputs.into_iter().zip(results).collect()
 }
 
 #[test]
