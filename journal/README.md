@@ -97,7 +97,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [read-state.md](read-state.md): Read state and urgent marks
 - [recovery-inbox.md](recovery-inbox.md): How a new device reaches groups that do not know it
 - [relay-fan-out.md](relay-fan-out.md): Fan-out
-- [relay-leads.md](relay-leads.md): The leads in repro/relay and repro/operator that concern relays
+- [relay-leads.md](relay-leads.md): The leads in tests/reproductions/relay and tests/reproductions/operator that concern relays
 - [relay-replication.md](relay-replication.md): Anti-entropy, completeness and gaps in the live stream
 - [relay-storage.md](relay-storage.md): The relay's storage engine
 - [removable-media.md](removable-media.md): Files on removable media

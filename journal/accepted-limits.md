@@ -59,7 +59,7 @@ These stay too, and each has a test that is expected to fail.
 | Two old disks in one set hide a binding removal | Two quorums of four among six share exactly two replicas. Tolerating both needs a quorum of five, which no longer survives the loss of a zone. | `two_old_disks_in_one_replica_set_hide_no_binding_event` |
 | Two relays are rolled back during the upload of a file | The same rollback one second after the last receipt loses the chunks too, so neither signer has survived. A store ID per start would repeat every unfinished upload at a rolling restart. | `file_is_not_saved_on_two_relays_that_are_rolled_back_during_its_upload` |
 | A second process has the key of a relay that is down | It has the key, and nobody at the listed address refutes it. Refusing every link whose dialer cannot be dialed back would cut off relays behind a one-way fault. | `second_process_with_the_key_of_a_relay_that_is_down_gets_no_link` |
-| Relays sign a message before they have copied an earlier link | A link belongs to no group, and other users' messages need it too, so no receipt can depend on it. Waiting for a write quorum would keep every message of a partition's small side from being saved. | `repro/operator/relays_that_sign_a_message_lack_an_earlier_link` |
+| Relays sign a message before they have copied an earlier link | A link belongs to no group, and other users' messages need it too, so no receipt can depend on it. Waiting for a write quorum would keep every message of a partition's small side from being saved. | `tests/reproductions/operator/relays_that_sign_a_message_lack_an_earlier_link` |
 | A reset does not tell a device that only a lost sibling knows | It has no key that the reset protects, and learns of it from a member or at its next lookup. A lookup at each start would add four queries per device to every reconnection of the fleet. | `reset_reaches_a_device_that_only_a_lost_sibling_knows` |
 | A report from a stale branch shows a removed user as dropped | A report would have to name each removal that it judges, which is a new notice format. The drafts stay queued and nothing is sealed, and the next report after the merge corrects it. | `report_from_a_stale_branch_does_not_outweigh_a_valid_removal` |
 

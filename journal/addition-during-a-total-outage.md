@@ -8,7 +8,7 @@ In a repeat of the seed, those messages were sent during and just after a kill o
 
 The record and its recorder are not in this repository, so the history itself could not be checked again.
 
-**Experiment.** `repro/membership/addition_during_a_total_outage.py` runs five relays and 18 devices as processes. It kills all relays for 1 to 12 s. In each of eight groups, an admin adds
+**Experiment.** `tests/reproductions/membership/addition_during_a_total_outage.py` runs five relays and 18 devices as processes. It kills all relays for 1 to 12 s. In each of eight groups, an admin adds
 a user with two devices at a random time: around the kill, during the outage or around the restart. The admin and another member keep sending. The script computes the joiner's messages from
 the feed: those whose key has the grant in its past. It also counts what the other recorder would have expected in addition.
 

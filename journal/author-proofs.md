@@ -5,7 +5,7 @@
 A device that is admitted on one branch cannot open a concurrent one, so it cannot see a removal there. Blocking on every unopened key was
 rejected, because anybody can forge one. A separate notice, the announcement, therefore said that a key hides a removal, and counted only while
 its sender was live. Excluding that sender ended the block and not the removal: a recovered device that revoked its lost phone sealed for a member
-whom the phone had removed (`repro/membership/recovered_device_misses_its_lost_phones_removal`, 3 of 3 runs, also from a file). Each earlier fix had
+whom the phone had removed (`tests/reproductions/membership/recovered_device_misses_its_lost_phones_removal`, 3 of 3 runs, also from a file). Each earlier fix had
 added a kind of announcement or an exception.
 
 ## Decision

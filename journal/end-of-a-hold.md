@@ -40,4 +40,4 @@ The first version withheld the keys and listed no gap, because the gap of a read
 
 ## Tests
 
-`sealing_check.rs` has both ways to end a hold, the later sync and the acceptance. `ratified_grants.rs` has the restoration. On real processes: `repro/membership/removed_admin_ends_a_hold`.
+`sealing_check.rs` has both ways to end a hold, the later sync and the acceptance. `ratified_grants.rs` has the restoration. On real processes: `tests/reproductions/membership/removed_admin_ends_a_hold`.

@@ -1,6 +1,6 @@
 # Final history check
 
-An independent tester (a model) ran every profile of `repro/history/load` on 599d5aab, with three exemptions tightened. It found no loss or leak beyond the known issues. `--corrupt` made all 31 rules fail.
+An independent tester (a model) ran every profile of `tests/reproductions/history/load` on 599d5aab, with three exemptions tightened. It found no loss or leak beyond the known issues. `--corrupt` made all 31 rules fail.
 
 19 histories had 33,310 saved sends, 310,705 deliveries and 905 faults. Seven replaced relays. The checker attributed all absent messages but 135, marked † below.
 

@@ -3,11 +3,11 @@
 A tester (a model) that had not written the code tried to break leases, takeovers, single pushers, membership batches and the device's
 new store driver. It found no violation. The binary was a release build from about 57b01b21; later commits were not tested.
 
-The scripts are in `repro/sync/stress/`, which `repro/run.py` does not run. Each relay and device is a process in its own network namespace, on tmpfs.
+The scripts are in `tests/reproductions/sync/stress/`, which `tests/reproductions/run.py` does not run. Each relay and device is a process in its own network namespace, on tmpfs.
 Cuts are silent drops by nftables. The machine had 32 cores and a load of 60 to 210, so the times are not benchmarks.
 
 ```sh
-HOSKA_BINARY=$PWD/target/release/hoska python repro/sync/stress/leases.py relays=6 seed=1 seconds=200
+HOSKA_BINARY=$PWD/target/release/hoska python tests/reproductions/sync/stress/leases.py relays=6 seed=1 seconds=200
 ```
 
 ## Leases

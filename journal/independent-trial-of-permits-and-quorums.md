@@ -8,13 +8,13 @@ loaded machine, so "held" means that one run showed nothing. The runs with quoru
 
 | Find | In 74fb5d5 | State |
 |---|---|---|
-| A stale revocation of the device that set `hold` ended the hold, and a removed member read a held draft. A removed admin's backdated `allow` was ratified. | No setting | Fixed: [script](../repro/membership/stale_exclusion_ends_a_hold.md) |
+| A stale revocation of the device that set `hold` ended the hold, and a removed member read a held draft. A removed admin's backdated `allow` was ratified. | No setting | Fixed: [script](../tests/reproductions/membership/stale_exclusion_ends_a_hold.md) |
 | A successor group started as `allow`, although its predecessor held. | No setting | Fixed |
 | A removed admin sets `allow` and hands that to a member who lacks its removal, whose held draft it then reads. | No setting | A trade-off, now in the threat model |
-| One export that nobody received made relays invite a revoked device, which read the group's name, members and a message. | No | Fixed before it landed: [script](../repro/membership/undelivered_export_invites_a_revoked_device.md) |
-| Relays that were added during an outage made a cutoff final, and a saved message was marked in 10 of 24 groups. | No | Fixed: [script](../repro/operator/added_relays_finalize_a_cutoff_without_a_saved_message.md) |
-| A removed admin adds an accomplice as an admin. After the ratification it restores its own absence, and reads messages from before its addition. | Yes | Fixed: [script](../repro/membership/ratified_admin_restores_its_own_absence.md) |
-| A removed admin's stale device readmits a dropped user. The ratification confirms that restoration, and the user reads messages from after the removal. It was found by reading the fix of the row above. | Yes | Fixed: [script](../repro/membership/removed_admin_readmits_a_dropped_user.md) |
+| One export that nobody received made relays invite a revoked device, which read the group's name, members and a message. | No | Fixed before it landed: [script](../tests/reproductions/membership/undelivered_export_invites_a_revoked_device.md) |
+| Relays that were added during an outage made a cutoff final, and a saved message was marked in 10 of 24 groups. | No | Fixed: [script](../tests/reproductions/operator/added_relays_finalize_a_cutoff_without_a_saved_message.md) |
+| A removed admin adds an accomplice as an admin. After the ratification it restores its own absence, and reads messages from before its addition. | Yes | Fixed: [script](../tests/reproductions/membership/ratified_admin_restores_its_own_absence.md) |
+| A removed admin's stale device readmits a dropped user. The ratification confirms that restoration, and the user reads messages from after the removal. It was found by reading the fix of the row above. | Yes | Fixed: [script](../tests/reproductions/membership/removed_admin_readmits_a_dropped_user.md) |
 
 Most are one step away from a history that the design had listed: one more export, one more directory change, or another role. The listed histories all passed. Three finds have
 the same cause: a ratification confirms whatever a removed admin did, and the code that seals or shares trusted that result. Every new amendment or admin call should be tried once by a
@@ -49,6 +49,6 @@ removed admin's stale device, and once by an admin whom that device has added.
 
 - A promotion waives the member's lookup in the code, but it did not end an earlier one.
 - A removal alone hides nothing from a concurrent joiner, because it is sealed under a key that the joiner can open. Six histories tested nothing until the remover first caused a rotation.
-- Three networks never became ready. When that recurred with the logs kept, one relay's port had been taken by a parallel script. `repro/run.py` avoids that with a network namespace per script.
+- Three networks never became ready. When that recurred with the logs kept, one relay's port had been taken by a parallel script. `tests/reproductions/run.py` avoids that with a network namespace per script.
 
 Not tried: dishonest relays, modified clients, partitions between running relays, retention, full disks, the web client and the bindings.

@@ -1,4 +1,4 @@
-# The leads in repro/relay and repro/operator that concern relays
+# The leads in tests/reproductions/relay and tests/reproductions/operator that concern relays
 
 | Lead | Result |
 |---|---|

@@ -66,7 +66,7 @@ Delaying pushes would meet the ratio, and would spend milliseconds of every deli
 
 A link now counts as silent after 0.7 s, from 0.5. That delays only the suspicion of a single cut link that no watcher probes.
 
-Skipping the status in healthy ticks also skipped the readiness, which had noticed damaged events only that way. All tests passed, and `repro/relay/unread_log_range_counts_as_replicated.py` found it.
+Skipping the status in healthy ticks also skipped the readiness, which had noticed damaged events only that way. All tests passed, and `tests/reproductions/relay/unread_log_range_counts_as_replicated.py` found it.
 
 ### Choices for the pusher
 

@@ -51,7 +51,7 @@ In most histories with a returned creator, no other admin is connected or left, 
 The benchmark called a missing delivery `RecipientLacksDependencies` whenever its device held any event. Only the sender knows a send's event, and exchanging all events between shards would take about 100 MB each
 at peak load. So shards first exchange the missing sends, and then only their events and dependencies.
 
-`check/` and `repro/history/load` both derive entitlement from the grants in a key's past, and never from the time of the call, so neither mistakes a queued addition for a sealed one.
+`check/` and `tests/reproductions/history/load` both derive entitlement from the grants in a key's past, and never from the time of the call, so neither mistakes a queued addition for a sealed one.
 The second did report a revocation by a device that an earlier offline reset had excluded. On the same record it had one `revocation` and one `requests` finding before that was fixed and none after, and it still detects its planted leak.
 
 **An admin that an excluded admin has appointed may be refused a restoration.** Seed 3130000031 failed `GapIsRestored`, because the checker demanded one of every admin that had applied the missed messages.

@@ -163,7 +163,7 @@ The test now has that deadline: the edge must have changed 10 s after the pause,
 ## Changes from `f0017b5` to `675059f`
 
 A model that wrote none of them read every removed or changed line of an existing test, checker, model and scenario, the changes to tests that are new
-in this range, and `repro/` against its originals. It built and ran nothing, so the replacements are not compiled. The last commit reviewed is `675059f`.
+in this range, and `tests/reproductions/` against its originals. It built and ran nothing, so the replacements are not compiled. The last commit reviewed is `675059f`.
 
 ### Weaker
 
@@ -268,7 +268,7 @@ It ran nothing, so the defects are not reproduced and the replacements are not c
 | `check_not_marked` | Unchanged, but `after_removal` now needs every copy to be marked | A mark on a saved event while another copy of its send is unmarked (M10). | Keep the `get_message` call, and require `!message.after_removal && !simulation.engine(device).is_event_marked(EventId(id.0))?`. |
 | `removed_member_with_an_old_store_cannot_admit_a_recovered_device` | No longer an expected failure | It checks only that the text is unreadable, and discards the result of the send. The README still lists the admission, without a †, and `bugs/revived-device-acts-on-its-old-view.md` says that the test fails. | Add a test with the same set-up and `assert_eq!(get_membership(&mut recovered, group), Membership::DevicePending)`. If it fails, mark it `should_panic`; otherwise narrow the README's row. Correct the journal. |
 | README: the row on hung relays is removed, and a leak's threshold rises from 4 s to 5 s | The wait behind hung relays is capped at 8.5 s | By its journal entry, the fix lets a LAN peer stand in above a round trip of about 3.4 s if hung relays restart just before the draft. That can seal for a removed member. The README says 5 s, and no test shows the case. | Copy `attempt_that_follows_a_draft_is_kept_until_peers_stand_in`, with `handshake_cost = 1000 * PROMISE` as the outage. Before the draft, restore that cost, call `reset_connection` for each relay and set `round_trip` to 2 s. If it fails, remove the cap (a leak is worse than the delay), or mark it `should_panic` and list 3.4 s. |
-| `history/unsaved_imports_stays_set_after_full_relays`, `sync/download_delays_urgent_messages_after_a_fall_to_2g` | Left `racy` and the README, and are in no list, so CI does not run them | A return of the shared backoff, because `eda3d90` adds no test. The new Rust test of downloads has no fall of the link's rate. | Add both to `regressions` in `repro/expectations.toml`. |
+| `history/unsaved_imports_stays_set_after_full_relays`, `sync/download_delays_urgent_messages_after_a_fall_to_2g` | Left `racy` and the README, and are in no list, so CI does not run them | A return of the shared backoff, because `eda3d90` adds no test. The new Rust test of downloads has no fall of the link's rate. | Add both to `regressions` in `tests/reproductions/expectations.toml`. |
 | README: K13 gains removals and demotions | No expected failure is added, and the row has no † | CI does not show that a removed member reads an exclusion that is sealed without a round. | Add `#[should_panic(expected = "the removed member has read the change")]` on `check_change_is_hidden(\|bob, group, member\| drop(bob.remove_member(group, member, None).unwrap()))`, or add a †. |
 | README: K47 is removed | A garbled label gets a note, which `roster_label_in_a_code_page_is_garbled` has always accepted | Labels still show U+FFFD, and a warning is not a fix. By the journal, a reload still loses the readmission and admin ticks and a reduced photo's original. | Restore the row as K47 †: "A roster is not UTF-8, or a form is reloaded. Labels show U+FFFD and name the cause. The readmission and admin ticks and a photo's original are lost." Set the journal's status to partly fixed. |
 | `corrupt_record` (`3484ffe`) | Skips every message from before the expiry | The rules exempt only `may_be_expired`. R12 protects the current epoch and messages with a stored reply, so the self-test misses a checker that excuses their loss. | Filter by `not history.may_be_expired(saved[e["event_id"]])`. With `--retention`, save a message and a reply before the fault, and assert `history.precedes_expiry(send["time"])` for the selected entry. |

@@ -18,4 +18,4 @@ compare every inbox with every peer. A random walk, as for missing events, would
 **Cost.** A device's inbox topic is shown up to four peers away. A new route repeats all of the sender's notices for that inbox, at 64 KiB per 200 ms. A device forwards
 at most 4 MiB per peer in 3 s.
 
-**Tests.** `acknowledgments_cross_four_devices_which_store_none`, `repro/sync/acknowledgment_never_crosses_a_lan_hub`.
+**Tests.** `acknowledgments_cross_four_devices_which_store_none`, `tests/reproductions/sync/acknowledgment_never_crosses_a_lan_hub`.

@@ -13,4 +13,4 @@ They have the upper half of the control positions, and their own cursor in the p
 
 **Failed attempt.** The first fix queued them after the ordinary messages. An independent tester (a model) of the relays showed that 28 of 60 then waited 81 s for the device's own backlog.
 
-**Tests.** `bounded_number_of_acknowledgments_precedes_an_urgent_message`, and `repro/sync/acknowledgments_wait_for_the_recipients_drafts`.
+**Tests.** `bounded_number_of_acknowledgments_precedes_an_urgent_message`, and `tests/reproductions/sync/acknowledgments_wait_for_the_recipients_drafts`.

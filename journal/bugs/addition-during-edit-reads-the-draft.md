@@ -16,4 +16,4 @@ composer ends the edit.
 
 **Cost.** One table. An addition changes the version of a composition that has an edited draft.
 
-**Tests.** Two tests `compositions::edited_draft_*_during_the_edit`; `repro/web/addition_during_edit_reads_the_draft`.
+**Tests.** Two tests `compositions::edited_draft_*_during_the_edit`; `tests/reproductions/web/addition_during_edit_reads_the_draft`.

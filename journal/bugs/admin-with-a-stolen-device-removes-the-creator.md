@@ -19,7 +19,7 @@ The remover need no longer be an admin. The evidence ends with the review, so no
 | Exempt only a reset | A plain revocation would still lose the group. |
 | Leave if the remover's final cutoff lacks the revocation | It also covers a courier, but an accomplice can author that cutoff without a sync. |
 
-A second independent tester (a model) found two gaps. Each has a script of that name in `repro/membership`, and a test in `mishaps/conflicts.rs`.
+A second independent tester (a model) found two gaps. Each has a script of that name in `tests/reproductions/membership`, and a test in `mishaps/conflicts.rs`.
 
 | Script | Cause | Fix |
 |---|---|---|

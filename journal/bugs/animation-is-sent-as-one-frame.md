@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the clients, during the round. A rad
 
 **Rejected and left.** A reduced still image has white in place of transparency.
 
-**Tests.** "an animation is not reduced to its first frame"; `repro/web/animation_is_sent_as_its_first_frame`.
+**Tests.** "an animation is not reduced to its first frame"; `tests/reproductions/web/animation_is_sent_as_its_first_frame`.

@@ -1,6 +1,6 @@
 # Through the bindings, an edited draft reached a later joiner
 
-Row N91, rank 1. Status: fixed. Found by an independent tester (a model) of the clients, with `repro/clients/bindings_send_an_edited_draft_to_a_joiner`.
+Row N91, rank 1. Status: fixed. Found by an independent tester (a model) of the clients, with `tests/reproductions/clients/bindings_send_an_edited_draft_to_a_joiner`.
 
 **Cause.** Only the HTTP layer told an omitted `excluded_user_ids` from an empty list, which is the user's consent.
 

@@ -11,4 +11,4 @@ Rank 1. Status: fixed. It was a regression of [the sync before an export](cut-of
 **Fix.** No call leaves the list incomplete. The preparation only seals outboxes and keeps their groups listed, and the start restores the list after an error too.
 The 12 s now apply to each group, because exports of many groups failed on slow links.
 
-**Tests.** `export_that_ends_after_its_preparation_keeps_the_work_for_a_sync`, and `repro/history/cancelled_export_drops_deferred_work`.
+**Tests.** `export_that_ends_after_its_preparation_keeps_the_work_for_a_sync`, and `tests/reproductions/history/cancelled_export_drops_deferred_work`.

@@ -14,4 +14,4 @@ the queue. If the addition was sealed first, the result is `not_found`, and the 
 rendering and the click.
 
 **Tests.** "cancelling a queued promotion keeps the member" in `administration.test.js`;
-`repro/web/do_not_add_removes_a_member`.
+`tests/reproductions/web/do_not_add_removes_a_member`.

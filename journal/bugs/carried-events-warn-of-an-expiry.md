@@ -11,4 +11,4 @@ It also counts the held messages whose causes are beyond the 1,000 that it lists
 
 **Cost.** One scan of the held table per change. A counter per topic would have needed a migration of the gate.
 
-**Tests.** "a carried file is checked, and its carrier learns of the upload"; `repro/web/deleting_carried_*`.
+**Tests.** "a carried file is checked, and its carrier learns of the upload"; `tests/reproductions/web/deleting_carried_*`.

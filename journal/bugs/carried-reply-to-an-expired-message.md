@@ -11,4 +11,4 @@ publish every 5 s, so the member need not be connected at the import.
 If the reply's own key has expired too, members apply it and do not upload it. It is saved when its sender connects or a member imports it, and
 the courier's `unsaved_imports` says so meanwhile.
 
-Tests: `carried_reply_to_an_expired_message_is_saved_through_a_member_that_has_the_parent` and repro/operator/carried_reply_to_an_expired_message_is_never_saved.py.
+Tests: `carried_reply_to_an_expired_message_is_saved_through_a_member_that_has_the_parent` and tests/reproductions/operator/carried_reply_to_an_expired_message_is_never_saved.py.

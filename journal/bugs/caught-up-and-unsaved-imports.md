@@ -14,5 +14,5 @@ outcomes of rounds](imports-discard-rounds.md).
 
 **Cost.** None measured.
 
-**Tests.** `repro/sync/caught_up_is_reported_during_a_download`, `sync/former_courier_is_never_caught_up` and
+**Tests.** `tests/reproductions/sync/caught_up_is_reported_during_a_download`, `sync/former_courier_is_never_caught_up` and
 `device/unsaved_imports_stays_set_after_upload`.

@@ -23,6 +23,6 @@ another lookup or a restart. The rollback now restores that state (`refused_call
 unless the device is in offline mode.
 
 **Tests.** `promotion_waits_for_a_current_round`, `link_waits_for_a_current_round`, `closure_follows_a_removal_that_reachable_relays_have`,
-`leave_follows_a_removal_that_reachable_relays_have`, and `repro/sync/short_suspension_seals_changes_for_removed_member`.
+`leave_follows_a_removal_that_reachable_relays_have`, and `tests/reproductions/sync/short_suspension_seals_changes_for_removed_member`.
 
 **Changed test.** The set-up of `late_uploads` now ends the lookup that its grant waits for. Its assertions are the same.

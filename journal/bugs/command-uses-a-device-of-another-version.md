@@ -1,6 +1,6 @@
 # A command used a running device of another version
 
-Rank 1. Status: fixed. Found by an independent tester (a model) of the operator's tools, with `repro/operator/backup_of_a_running_earlier_device_is_not_encrypted`.
+Rank 1. Status: fixed. Found by an independent tester (a model) of the operator's tools, with `tests/reproductions/operator/backup_of_a_running_earlier_device_is_not_encrypted`.
 
 **How it showed.** While a device of 0.1.0 still ran, the new `backup` wrote a plaintext store and called it encrypted, and `send --file` sent a photo's position.
 

@@ -14,4 +14,4 @@ takes the group that has the message. `leave` and `delete-files` act on all, and
 
 **Cost.** With two groups, `read --all` and `read --from` hold the messages in memory.
 
-**Tests.** `direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_message`; `repro/clients/commands_by_name_*`.
+**Tests.** `direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_message`; `tests/reproductions/clients/commands_by_name_*`.

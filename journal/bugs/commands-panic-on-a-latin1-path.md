@@ -11,4 +11,4 @@ Found by an independent tester (a model) of field use. `restore` and `network cr
 
 **Rejected and left.** `backup` into such a directory is still an error, because the path travels as JSON.
 
-**Tests.** `typed_input::path_that_is_not_utf8_causes_no_panic`; `repro/field/restore_panics_on_a_latin1_path`.
+**Tests.** `typed_input::path_that_is_not_utf8_causes_no_panic`; `tests/reproductions/field/restore_panics_on_a_latin1_path`.

@@ -14,8 +14,8 @@ would have lifted the restriction.
 **Cost.** A file that is attached during the send of an edited draft gets its restriction.
 
 **Tests.** `edited_draft_needs_consent_for_a_user_who_joined_during_the_edit`, which had used the outdated list as its consent;
-`edited_file_keeps_its_exclusions_when_the_caption_is_sent_first`; `repro/clients/cleared_edit_of_a_file_blocks_later_messages`.
+`edited_file_keeps_its_exclusions_when_the_caption_is_sent_first`; `tests/reproductions/clients/cleared_edit_of_a_file_blocks_later_messages`.
 
 **A further case.** An independent tester (a model) found that a `PUT` of only the text, and then a send with the outdated list, still reached the joiner (rank 1).
 The API filled in the stored list, which counted as the caller's. Such a `PUT` now calls `update_composition_content`, which marks no user as seen.
-Test: `repro/clients/text_only_update_counts_as_consent`.
+Test: `tests/reproductions/clients/text_only_update_counts_as_consent`.

@@ -18,5 +18,5 @@ finds.
 
 **Cost.** Valid URIs with an altitude or `crs=` are refused.
 
-**Tests.** The two tests of `text::location`; `repro/clients/superscript_zero_*`, `soft_hyphen_*`,
-`coordinates_with_two_commas_*` and `repro/followup/minute_mark_*`.
+**Tests.** The two tests of `text::location`; `tests/reproductions/clients/superscript_zero_*`, `soft_hyphen_*`,
+`coordinates_with_two_commas_*` and `tests/reproductions/followup/minute_mark_*`.

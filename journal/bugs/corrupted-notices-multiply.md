@@ -25,4 +25,4 @@ downloads only epochs that it may read, and rejects it.
 **Cost.** One byte per opaque event. Opaque events that a store already has keep an empty annotation and stay uploadable, because an unsaved import may be among
 them. They are a fixed number, so they cannot multiply. A device no longer restores notices that it cannot open.
 
-**Tests.** `opaque_event_from_a_relay_is_uploadable_only_if_it_is_authenticated`. `repro/libraries/corrupted_notices_multiply` ends with 1 opaque event, and the seed ends after 40 simulated seconds.
+**Tests.** `opaque_event_from_a_relay_is_uploadable_only_if_it_is_authenticated`. `tests/reproductions/libraries/corrupted_notices_multiply` ends with 1 opaque event, and the seed ends after 40 simulated seconds.

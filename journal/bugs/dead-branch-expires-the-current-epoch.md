@@ -28,4 +28,4 @@ Each sweep reads the control events from a candidate epoch to the replacing key:
 If the dead branch has messages under a key that it has replaced itself, they expire, and the horizon passes the current epoch. Its messages
 stay, but members do not upload one again that all homes have lost.
 
-Tests: `deeper_keys_of_another_branch_do_not_expire_the_current_epoch` and repro/operator/dead_branch_expires_the_current_epoch.py.
+Tests: `deeper_keys_of_another_branch_do_not_expire_the_current_epoch` and tests/reproductions/operator/dead_branch_expires_the_current_epoch.py.

@@ -2,7 +2,7 @@
 
 Rows: new, ranks 1 and 2. Status: partly fixed. The late sends are a regression of [the limit on the synced state](synced-state-survives-a-gap.md).
 
-**Found by** an independent tester (a model) of the sync client. The scripts are in `repro/sync`.
+**Found by** an independent tester (a model) of the sync client. The scripts are in `tests/reproductions/sync`.
 
 | Script | How it showed | Cause |
 |---|---|---|

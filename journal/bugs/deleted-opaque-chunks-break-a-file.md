@@ -1,6 +1,6 @@
 # A file was invalid for good if its chunks were deleted while they were opaque
 
-Lead 7 of `repro/device/LEADS.md`, rank 2. Status: fixed.
+Lead 7 of `tests/reproductions/device/LEADS.md`, rank 2. Status: fixed.
 
 Found by an independent tester (a model) of the device, by reading. A readmission evaluates the opaque events of its keys again, but skipped the deleted ones. Such chunks
 stayed opaque, and opening the file failed. They now become expired, and are fetched again.

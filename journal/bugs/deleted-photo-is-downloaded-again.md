@@ -8,4 +8,4 @@ No row, rank 3. Status: fixed.
 
 **Fix.** `only_stored=true` reads a file without requesting chunks. The page uses it for every read that the user has not asked for.
 
-**Tests.** "an own photo that was deleted is not downloaded unasked"; `repro/web/deleted_photo_*`.
+**Tests.** "an own photo that was deleted is not downloaded unasked"; `tests/reproductions/web/deleted_photo_*`.

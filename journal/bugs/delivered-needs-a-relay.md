@@ -8,4 +8,4 @@ No row, rank 3. Status: fixed.
 
 **Fix.** Delivered follows from the acknowledgment alone, and Sending stays beside it until two relays have the message. The notice names both sources.
 
-**Tests.** "a direct message is Delivered without a relay"; `repro/web/lan_direct_message_*`.
+**Tests.** "a direct message is Delivered without a relay"; `tests/reproductions/web/lan_direct_message_*`.

@@ -13,4 +13,4 @@ closed the group that was no longer shown.
 where it acts.
 
 **Tests.** "Back closes the dialogs of the conversation that it leaves";
-`repro/web/back_leaves_dialog_on_another_group`.
+`tests/reproductions/web/back_leaves_dialog_on_another_group`.

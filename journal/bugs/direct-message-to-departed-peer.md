@@ -12,4 +12,4 @@ queued before the leave arrived fails and keeps its text. A dropped user counts 
 **Left.** A message that is sealed before the leave arrives is Saved and never Delivered.
 
 **Tests.** `compositions::direct_conversation_without_its_peer_refuses_sends_and_fails_drafts`;
-`repro/web/direct_message_to_departed_peer_is_saved`.
+`tests/reproductions/web/direct_message_to_departed_peer_is_saved`.

@@ -22,4 +22,4 @@ bug](lan-peer-outside-the-group-blocks-sealing.md).
 40 real devices were not tried.
 
 **Tests.** `peers_beyond_the_limits_are_dialed_and_accepted_in_turn`, a unit test in `runtime/discovery.rs`, and the
-three scripts `repro/sync/restarted_lan_peer_*`, `discovered_lan_peer_*` and `discovery_leaves_pairs_*`.
+three scripts `tests/reproductions/sync/restarted_lan_peer_*`, `discovered_lan_peer_*` and `discovery_leaves_pairs_*`.

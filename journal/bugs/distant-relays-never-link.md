@@ -9,4 +9,4 @@ Beyond a round trip of 2 s a relay still counts as unreachable, and a publish wo
 
 Likewise, the 3 s of `cluster status` included the name lookup, and one silent name server takes 5 s. The timeout now starts after the lookup.
 
-Test: repro/sync/distant_relays_never_link.py, which CI runs.
+Test: tests/reproductions/sync/distant_relays_never_link.py, which CI runs.

@@ -18,4 +18,4 @@ still come under a single click.
 
 **Cost.** Deliberate clicks on such buttons need 500 ms between them.
 
-**Tests.** "the second click of a double click reaches no other button"; the four `repro/web/double_*` scripts.
+**Tests.** "the second click of a double click reaches no other button"; the four `tests/reproductions/web/double_*` scripts.

@@ -12,4 +12,4 @@ No row, rank 1. Status: fixed.
 
 **Cost.** Those buttons ignore the pointer for 0.5 s after any other button.
 
-**Tests.** "the second click after a jump or a link reaches no draft", and `repro/web/double_click_on_newest_message_cancels_a_draft`.
+**Tests.** "the second click after a jump or a link reaches no draft", and `tests/reproductions/web/double_click_on_newest_message_cancels_a_draft`.

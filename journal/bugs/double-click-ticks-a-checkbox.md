@@ -14,4 +14,4 @@ with the pasted contact and read the group. "Keep" in Reset devices had the same
 **Cost.** Checkboxes ignore the pointer for 0.5 s after a dialog opens.
 
 **Tests.** "the second click of a double click reaches no checkbox";
-`repro/web/double_click_on_add_members_adds_another_person`.
+`tests/reproductions/web/double_click_on_add_members_adds_another_person`.

@@ -16,4 +16,4 @@ Likewise, a draft shared the wait that a review or a rotation of its group had s
 **Cost.** In a dead zone, every export with something to seal waits 6 s, or 2.5 s if attempts are refused.
 
 **Tests.** `export_does_not_rely_on_the_failed_attempts_for_an_earlier_draft`, `first_draft_does_not_share_the_redial_of_earlier_work`, and
-`repro/sync/export_after_an_outage_seals_for_a_removed_member`.
+`tests/reproductions/sync/export_after_an_outage_seals_for_a_removed_member`.

@@ -8,4 +8,4 @@ Found by an independent tester (a model) of recorded histories. An offline membe
 
 **Fix.** A send that names its own user there is exempt. It has no cost.
 
-**Test.** `repro/history/edited_draft_is_refused_before_a_queued_leave`.
+**Test.** `tests/reproductions/history/edited_draft_is_refused_before_a_queued_leave`.

@@ -19,4 +19,4 @@ guessed that SQLite's reuse of the highest position was a second bug, and landed
 **Cost.** One nullable column.
 
 **Tests.** Two tests `compositions::edited_draft_*`, "a new member does not read an edited draft that preceded it";
-`repro/web/edit_moves_draft_past_queued_addition`.
+`tests/reproductions/web/edit_moves_draft_past_queued_addition`.

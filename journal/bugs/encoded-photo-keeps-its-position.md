@@ -17,8 +17,8 @@ The expected failure is `photo_in_a_compressed_stream_of_a_pdf_is_refused`.
 
 **Cost.** Six decoding passes over each attachment that is no photo or video, and over its decompressed entries, on the device's writer thread. The dependency `flate2`.
 
-**Tests.** `encoded_or_archived_media_is_refused`, `media_in_a_compressed_text_entry_is_refused`; `repro/clients/encoded_photo_keeps_its_position`.
+**Tests.** `encoded_or_archived_media_is_refused`, `media_in_a_compressed_text_entry_is_refused`; `tests/reproductions/clients/encoded_photo_keeps_its_position`.
 
 **Regression.** An independent tester (a model) found that a CSV file with the row `25880,4000,1000000` was refused: in hexadecimal, the GPS directory entry has only decimal digits.
 There it now counts only if the digits also have a TIFF header. Ending the digits at each separator was rejected, since it would miss a photo with separated bytes.
-Test: `repro/clients/table_of_numbers_is_refused_as_a_photo`.
+Test: `tests/reproductions/clients/table_of_numbers_is_refused_as_a_photo`.

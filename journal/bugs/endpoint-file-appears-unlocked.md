@@ -10,4 +10,4 @@ running device for a dead one.
 **Fix.** The temporary file is locked first. It is no longer synced, because it is stale after a crash anyway.
 
 **Tests.** `endpoint::file_is_locked_from_the_moment_that_it_appears`;
-`repro/clients/api_json_appears_before_it_is_locked`.
+`tests/reproductions/clients/api_json_appears_before_it_is_locked`.

@@ -16,4 +16,4 @@ not use it. The script showed that.
 
 **Tests.** The bindings' `test_bad_input_raises_a_typed_error`,
 `typed_input::text_may_start_with_a_hyphen_and_a_mistyped_option_is_not_sent`,
-`wrong_path_and_occupied_port_are_not_internal`; `repro/clients/json_option_*` and `bindings_report_*`.
+`wrong_path_and_occupied_port_are_not_internal`; `tests/reproductions/clients/json_option_*` and `bindings_report_*`.

@@ -12,4 +12,4 @@ would answer each copy.
 
 **Rejected and left.** `hoska follow` prints no correction when a mark changes.
 
-**Tests.** Two tests in `test_examples.py`; `repro/clients/bot_*`.
+**Tests.** Two tests in `test_examples.py`; `tests/reproductions/clients/bot_*`.

@@ -17,7 +17,7 @@ cancels that. A grant that was queued later follows the repeated removal, so its
 
 **Test.** In `mishaps/overlapping_calls.rs`: `removal_of_a_queued_user_ends_the_grant_of_another_admin`,
 `demotion_of_a_queued_admin_ends_the_promotion_of_another_admin` and `queued_addition_does_not_cancel_an_earlier_removal_from_all_groups`.
-`repro/clients/removal_of_a_queued_user_leaves_it_a_member`.
+`tests/reproductions/clients/removal_of_a_queued_user_leaves_it_a_member`.
 
 **Cost.** One comparison with relays before the next draft. The repetition also ends a grant that another admin made after the call and
 before the sync, as a sealed exclusion would. The admin cannot demote itself until that sync. A restore discards a pending demotion.

@@ -12,4 +12,4 @@ be no evidence, because late chunks are stored there for a whole period.
 The device still requests the chunks. If a member has uploaded them again, the first request fails and a later one succeeds.
 Chunks that earlier releases deleted have no tombstones, and still stay at 202.
 
-Tests: `expired_file_is_an_error_until_its_chunks_arrive` and repro/operator/reply_keeps_a_file_without_chunks.py.
+Tests: `expired_file_is_an_error_until_its_chunks_arrive` and tests/reproductions/operator/reply_keeps_a_file_without_chunks.py.

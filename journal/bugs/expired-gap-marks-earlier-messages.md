@@ -8,4 +8,4 @@ message's links to cover the expired ones. A reader that lacked three of those m
 The fix of N54, which had the same cause, covers it: `Group::cover_epochs` adds an entry for the missed epochs for every device of the user,
 whether or not the admin has later messages of it.
 
-Test: repro/operator/expired_gap_marks_earlier_messages.py.
+Test: tests/reproductions/operator/expired_gap_marks_earlier_messages.py.

@@ -19,4 +19,4 @@ for a member's siblings. Two inputs cannot be recognized in time: exports of rel
 **Cost.** Up to 26 bytes per file.
 
 **Tests.** `typed_input::export_of_another_network_is_reported`;
-`repro/clients/export_of_another_network_is_reported_as_uploaded`.
+`tests/reproductions/clients/export_of_another_network_is_reported_as_uploaded`.

@@ -16,7 +16,7 @@ names, and uploads that like any import. No frame changes.
 **Cost.** The connected member downloads or uploads, and stores, files that its user has not opened.
 
 **Regression.** Another tester (a model) filled a laptop with 12 MiB free that way, and it then refused its own messages. A member now passes requests between the two sides only while it has 96 MiB free:
-`connected_peer_with_little_space_fetches_no_file_for_others`, `repro/sync/lan_peers_download_fills_the_gateway`.
+`connected_peer_with_little_space_fetches_no_file_for_others`, `tests/reproductions/sync/lan_peers_download_fills_the_gateway`.
 
 **Open, not attempted.**
 
@@ -26,4 +26,4 @@ names, and uploads that like any import. No frame changes.
 | A remote sender lacks the phone's acknowledgment. | No LAN route leads to a remote inbox, and the member cannot authenticate that notice, so it may not upload it. | `acknowledgment_crosses_a_connected_peer` |
 
 **Tests.** `connected_peer_fetches_a_file_from_relays_for_a_device_on_its_lan`, `connected_peer_uploads_a_file_from_its_lan_for_a_remote_member`,
-`repro/clients/file_does_not_cross_a_connected_lan_peer`.
+`tests/reproductions/clients/file_does_not_cross_a_connected_lan_peer`.

@@ -19,4 +19,4 @@ in rounds gives every file to every phone.
 **Cost.** Up to four members per request can store a file that their users have not opened. The LAN protocol is version
 3.
 
-**Tests.** `file_crosses_members_that_have_not_opened_it`, `repro/sync/file_never_crosses_a_lan_hub`.
+**Tests.** `file_crosses_members_that_have_not_opened_it`, `tests/reproductions/sync/file_never_crosses_a_lan_hub`.

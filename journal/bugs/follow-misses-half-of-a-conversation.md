@@ -13,4 +13,4 @@ message, so it includes one that arrives later.
 **Rejected and left.** `download` and `storage` still take one group.
 
 **Tests.** `typed_input::direct_conversation_that_both_users_started_is_found_by_name_and_hides_no_message`;
-`repro/clients/follow_misses_half_of_a_direct_conversation`.
+`tests/reproductions/clients/follow_misses_half_of_a_direct_conversation`.

@@ -12,4 +12,4 @@ No row, rank 2. Status: fixed.
 
 **Cost.** One more pass over the samples.
 
-**Tests.** `fragmented_motion_jpeg_with_exif_data_is_refused`, and `repro/clients/fragmented_motion_jpeg_keeps_its_position`.
+**Tests.** `fragmented_motion_jpeg_with_exif_data_is_refused`, and `tests/reproductions/clients/fragmented_motion_jpeg_keeps_its_position`.

@@ -19,4 +19,4 @@ An earlier parent would need the disk space that is missing, or unbounded memory
 Ancestors now stop at half of the reserve. That alone hid an urgent reply once urgent messages had used that half (`history/half_used_reserve_hides_an_urgent_reply`), so the eight nearest ancestors
 count like their reply. A reply to a longer thread then waits for space. Test: `thread_of_an_urgent_reply_leaves_half_of_the_reserve_for_urgent_messages`.
 
-**Test.** `repro/history/full_device_does_not_show_an_imported_urgent_reply`.
+**Test.** `tests/reproductions/history/full_device_does_not_show_an_imported_urgent_reply`.

@@ -8,4 +8,4 @@ Found by an independent tester (a model) of recorded histories. A recovered devi
 
 **Fix.** Both count while the device reads them. The cost is that whoever has the user's contact can fill the reserve through them, as through the device's inbox.
 
-**Test.** `repro/history/full_recovered_device_finds_no_group` and `reset_on_a_full_device_reaches_no_group`.
+**Test.** `tests/reproductions/history/full_recovered_device_finds_no_group` and `reset_on_a_full_device_reaches_no_group`.

@@ -21,4 +21,4 @@ could cancel the parent of an urgent reply, because an ID does not show the clas
 requested history. Those rounds download pages that are refused. Of more than 512 refused chunks, some wait for their backoff unless the file is opened again.
 
 **Tests.** `refused_backlog_waits_for_space_and_an_urgent_reply_does_not`, `refused_file_waits_for_space_and_then_arrives_without_a_further_request`,
-`repro/history/full_device_downloads_a_file_without_end`, `repro/history/refused_backlog_delays_urgent_replies_on_a_full_device`.
+`tests/reproductions/history/full_device_downloads_a_file_without_end`, `tests/reproductions/history/refused_backlog_delays_urgent_replies_on_a_full_device`.

@@ -24,11 +24,11 @@ A fetch of chunks reserved the length of a message for each, and the windows had
 **Failed attempt.** Fragments for every envelope above 8 KiB made five stored scenarios late, by up to 17 s behind a slow edge: a download in fragments uses one path.
 
 **Regression.** The round trip of an offer counted as a queue, so the windows never grew to a chunk's length: 2 MB took 39 s on a fast link with 0.3 s. It is now
-discounted (`download_of_chunks_fills_a_fast_link_with_a_long_round_trip`, `repro/sync/download_takes_a_round_trip_per_chunk`).
+discounted (`download_of_chunks_fills_a_fast_link_with_a_long_round_trip`, `tests/reproductions/sync/download_takes_a_round_trip_per_chunk`).
 
 **Later finds** on links with deep buffers are in [their own entry](deep-buffers-look-like-outages.md), whose fix replaced the ping by the relay's clock.
 
 **Cost.** A handshake for a send during such a flood, whose events are then downloaded in pages. A round trip per chunk on slow links.
 
 **Tests.** `draft_is_sealed_while_live_events_exceed_the_downlink`, `download_of_chunks_leaves_a_slow_link_to_live_messages`, `limit_follows_the_rate_of_the_link`.
-Scripts in `repro/history`: `busy_group_on_a_slow_link_blocks_all_sends`, `file_download_on_a_slow_link_blocks_all_sends`, `file_download_delays_incoming_urgent_messages`.
+Scripts in `tests/reproductions/history`: `busy_group_on_a_slow_link_blocks_all_sends`, `file_download_on_a_slow_link_blocks_all_sends`, `file_download_delays_incoming_urgent_messages`.

@@ -10,4 +10,4 @@ No row, rank 3. Status: fixed.
 
 **Fix.** The composer stays visible while it has any input. No cost.
 
-**Tests.** "a former member can clear a reply and delete the conversation", and `repro/web/hidden_reply_prevents_deleting_a_conversation`.
+**Tests.** "a former member can clear a reply and delete the conversation", and `tests/reproductions/web/hidden_reply_prevents_deleting_a_conversation`.

@@ -11,4 +11,4 @@ counting those that it has missed, one of them has not expired, and it uploads t
 
 Cost: such an epoch returns to the relays for one period, also if relays have the late message, or the device has not listed the epoch yet.
 
-Tests: `import_uploads_a_late_message_that_the_device_has_and_no_relay_has_stored` and repro/operator/imported_late_duplicate_is_never_uploaded.py.
+Tests: `import_uploads_a_late_message_that_the_device_has_and_no_relay_has_stored` and tests/reproductions/operator/imported_late_duplicate_is_never_uploaded.py.

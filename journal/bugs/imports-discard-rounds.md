@@ -15,4 +15,4 @@ ended two faults of [the status](caught-up-and-unsaved-imports.md).
 
 **Cost.** An import repeats the rounds of every path that has one, and not only of two.
 
-**Tests.** `steady_imports_do_not_keep_a_group_unconfirmed`, `repro/sync/lan_traffic_keeps_saved_messages_marked`.
+**Tests.** `steady_imports_do_not_keep_a_group_unconfirmed`, `tests/reproductions/sync/lan_traffic_keeps_saved_messages_marked`.

@@ -15,4 +15,4 @@ each path and outlasted their connections: after 11 s, the next round was 169 s 
 
 **Cost.** One batch per such topic every 3 s while all relays are full. Events that no relay accepts are offered more often after each connection.
 
-**Tests.** `import_is_delivered_and_confirmed_soon_after_full_relays_have_space`, and `repro/history/unsaved_imports_stays_set_after_full_relays`, which depends on timing.
+**Tests.** `import_is_delivered_and_confirmed_soon_after_full_relays_have_space`, and `tests/reproductions/history/unsaved_imports_stays_set_after_full_relays`, which depends on timing.

@@ -18,7 +18,7 @@ the ratification (seed 1051002177), so such a ratification suffices too.
 still dropped and told (K29), which the simulator reports as `SavedStands` in rare seeds.
 
 **A regression.** An independent tester (a model) of this fix showed that the final cutoff lifted the marks of an accomplice who was added while two relays were down. A cutoff now lists only the messages of
-such a user that are not marked yet (`final_cutoff_lifts_no_mark_of_a_user_who_was_added_after_the_ratification`, `repro/membership/final_cutoff_unmarks_a_late_accomplice`). So what an honest joiner writes later in a
+such a user that are not marked yet (`final_cutoff_lifts_no_mark_of_a_user_who_was_added_after_the_ratification`, `tests/reproductions/membership/final_cutoff_unmarks_a_late_accomplice`). So what an honest joiner writes later in a
 partition stays marked until its readmission.
 
 **Cost.** An accomplice's message is not marked if it arrives before the final cutoff, and its time is below that of any provisional one. A cutoff has about 70 more bytes per such device.

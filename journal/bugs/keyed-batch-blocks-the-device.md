@@ -9,4 +9,4 @@ An independent tester (a model) of the clients sent 10,000 keyed messages from a
 **Fix.** A batch of at least 100 keys first lists the groups of its own conversation. Doing so for every send was rejected: it loads each direct group,
 and only 256 are cached. Both searches have the same result.
 
-**Test.** `repro/clients/keyed_batch_blocks_a_device_with_many_direct_groups`.
+**Test.** `tests/reproductions/clients/keyed_batch_blocks_a_device_with_many_direct_groups`.

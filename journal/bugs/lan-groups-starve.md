@@ -15,4 +15,4 @@ control and urgent events of a refused page and suspends only the other messages
 
 **Cost.** A change waits for the running pass. A device that regains space resumes after up to 5 s.
 
-**Tests.** `traffic_in_one_group_does_not_starve_the_others`, `repro/sync/full_device_gets_no_urgent_message_over_lan`.
+**Tests.** `traffic_in_one_group_does_not_starve_the_others`, `tests/reproductions/sync/full_device_gets_no_urgent_message_over_lan`.

@@ -14,4 +14,4 @@ still let the device seal for a removed member. The limit was removed, because a
 
 **Why no rule keeps both promises.** A hung relay and one that has restarted both accept the connection. They differ only when the second ends its handshake.
 
-**Tests.** The expected failures `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung` and `repro/sync/lan_message_is_late_behind_hung_relays`.
+**Tests.** The expected failures `peers_stand_in_within_ten_seconds_while_distant_relays_stay_hung` and `tests/reproductions/sync/lan_message_is_late_behind_hung_relays`.

@@ -10,4 +10,4 @@ Rank 2. Status: fixed. It was a regression of the fix that makes these calls wai
 
 **Fix.** A failed redial is remembered for the waiting calls until the next such call or the end of the outage. Drafts do not use that record.
 
-**Tests.** `closure_is_sealed_beside_a_peer_once_relays_are_unreachable`, and `repro/clients/lan_peer_makes_export_and_leave_fail`.
+**Tests.** `closure_is_sealed_beside_a_peer_once_relays_are_unreachable`, and `tests/reproductions/clients/lan_peer_makes_export_and_leave_fail`.

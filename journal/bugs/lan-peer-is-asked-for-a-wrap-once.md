@@ -12,4 +12,4 @@ Row: new, rank 2. Status: fixed.
 
 **Cost.** A key that nobody can supply is downloaded that often from a busy peer.
 
-**Test.** `repro/history/lan_hub_is_asked_for_a_wrap_only_once`.
+**Test.** `tests/reproductions/history/lan_hub_is_asked_for_a_wrap_only_once`.

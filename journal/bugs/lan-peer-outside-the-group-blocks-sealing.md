@@ -14,4 +14,4 @@ repeated the round of the inbox.
 
 **Cost.** One comparison per peer every few seconds while drafts wait.
 
-**Test.** `repro/sync/lan_peer_outside_the_group_blocks_sealing`.
+**Test.** `tests/reproductions/sync/lan_peer_outside_the_group_blocks_sealing`.

@@ -12,4 +12,4 @@ repeats those rounds. Repeating them alone would have left the race for a cutoff
 
 Cost: if an earlier release changed a period to `--unlimited`, the groups with expired messages get no final cutoff until the operator has followed the changelog.
 
-Test: repro/operator/late_directory_hides_the_missed_count.py, which CI runs.
+Test: tests/reproductions/operator/late_directory_hides_the_missed_count.py, which CI runs.

@@ -13,4 +13,4 @@ enclosing characters that give a match.
 
 **Tests.** `qr_codes::longest_text_is_encoded_whatever_its_characters`,
 `request_limits::request_head_above_its_limit_is_refused`,
-`lookup::name_keeps_its_own_punctuation_and_a_blank_query_selects_nothing`; three scripts in `repro/clients`.
+`lookup::name_keeps_its_own_punctuation_and_a_blank_query_selects_nothing`; three scripts in `tests/reproductions/clients`.

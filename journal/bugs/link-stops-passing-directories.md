@@ -7,4 +7,4 @@ Found by an independent tester (a model) of the operator's tools. A relay kept a
 It had requested a page of revocations from each peer, and adopted the same directory from the operator first. It ignored the pages, so each
 link still waited for one, and took later announcements as pending. A page that is not newer than the relay's directory now resets the link's transfer.
 
-Tests: `link_passes_directories_after_a_publish_has_overtaken_its_transfer` and repro/operator/link_stops_passing_directories.py.
+Tests: `link_passes_directories_after_a_publish_has_overtaken_its_transfer` and tests/reproductions/operator/link_stops_passing_directories.py.

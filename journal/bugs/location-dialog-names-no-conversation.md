@@ -10,4 +10,4 @@ No row, rank 2. Status: fixed.
 
 **Fix.** The dialogs for a location, an original photo and a conversation's files name their conversation too. Closing them would discard typed input. No cost.
 
-**Tests.** "a location dialog that outlasts its conversation names it", and `repro/web/location_dialog_attaches_to_a_hidden_conversation`.
+**Tests.** "a location dialog that outlasts its conversation names it", and `tests/reproductions/web/location_dialog_attaches_to_a_hidden_conversation`.

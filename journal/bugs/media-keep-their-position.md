@@ -20,10 +20,10 @@ stacks. Data between the samples of a fragmented MP4 is not examined.
 
 **Cost.** More files need `--keep-metadata`, among them TIFF files with a tool's private data.
 
-**Tests.** Seven tests in `tests/photos/main.rs`; `repro/clients/edited_tiff_*`, `quicktime_video_*` and
+**Tests.** Seven tests in `tests/photos/main.rs`; `tests/reproductions/clients/edited_tiff_*`, `quicktime_video_*` and
 `dashcam_position_*`.
 
 **Documents.** Any other file is searched for the signatures of embedded metadata. A ZIP file compresses its entries but not their names, so it passes only if each name is
 of a kind without media. Other compressed archives are refused, and so is H.264 with MDPM records. So a DOCX with a logo needs `--keep-metadata` too. Refusing every PDF would cover
 its encrypted streams, and was rejected because users would then pass that option by habit. Tests: `document_or_archive_that_may_have_a_photo_is_refused`,
-`video_with_camcorder_data_in_its_stream_is_refused` and `repro/clients/document_keeps_its_position`.
+`video_with_camcorder_data_in_its_stream_is_refused` and `tests/reproductions/clients/document_keeps_its_position`.

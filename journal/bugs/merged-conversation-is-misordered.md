@@ -16,4 +16,4 @@ common order needs a causal link between the groups. Listing the unselected grou
 each later reply to it above the whole history; that was not built.
 
 **Tests.** "a fast clock does not put a question after the answers that arrived later", "two groups of one pair share a
-composition, and Edit keeps a parent"; `repro/web/direct_conversation_is_ordered_by_clocks` and `edit_drops_parent_*`.
+composition, and Edit keeps a parent"; `tests/reproductions/web/direct_conversation_is_ordered_by_clocks` and `edit_drops_parent_*`.

@@ -11,4 +11,4 @@ No row, rank 3. Status: fixed.
 **Concurrent keys.** Relays count per epoch, so an epoch with two concurrent keys, of which the user has one, counted whole. No new data was needed: a tombstone's ID starts with
 its key's prefix, so the count subtracts the tombstones of the other key. Only messages that releases without tombstones have expired still count whole.
 
-**Tests.** `missed_count_omits_the_messages_*`; `repro/operator/missed_count_includes_an_absence`.
+**Tests.** `missed_count_omits_the_messages_*`; `tests/reproductions/operator/missed_count_includes_an_absence`.

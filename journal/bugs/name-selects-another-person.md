@@ -20,4 +20,4 @@ takes an ID, still accepts a send to an abandoned conversation.
 member can make a name ambiguous, which is a visible refusal.
 
 **Tests.** `typed_input::name_that_could_mean_two_users_selects_neither` and
-`send_to_a_direct_conversation_that_the_peer_has_left_is_refused`; `repro/clients/direct_message_goes_to_*`.
+`send_to_a_direct_conversation_that_the_peer_has_left_is_refused`; `tests/reproductions/clients/direct_message_goes_to_*`.

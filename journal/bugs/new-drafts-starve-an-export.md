@@ -11,4 +11,4 @@ It also restarts the redials that have not failed yet, because those may have be
 
 **Cost.** A draft that is written during an export may be missing from it, and then stays `queued`.
 
-**Tests.** `export_does_not_wait_for_drafts_that_follow_its_call`, and `repro/sync/export_is_starved_by_new_drafts`, whose export now takes 6 s.
+**Tests.** `export_does_not_wait_for_drafts_that_follow_its_call`, and `tests/reproductions/sync/export_is_starved_by_new_drafts`, whose export now takes 6 s.

@@ -8,7 +8,7 @@ Rank 1. Status: fixed by [author proofs](../author-proofs.md), which replace the
 
 **Fix.** A revocation that is carried without a sync also goes to the group's inbox, which every member reads before it seals. A removal or demotion counts as unsaved until its group is synced, and then so does the merging key.
 
-In the first version an export ended that wait, which an independent tester (a model) of the fix showed (`repro/membership/export_ends_the_wait_for_a_merging_key`).
+In the first version an export ended that wait, which an independent tester (a model) of the fix showed (`tests/reproductions/membership/export_ends_the_wait_for_a_merging_key`).
 
 **That left** a removal after another offline exclusion, if a courier saves it or it is uploaded just before the link fails.
 
@@ -20,7 +20,7 @@ In the first version an export ended that wait, which an independent tester (a m
 
 **Cost.** One notice with the user's log per group and offline revocation. `unsaved` is 0 one comparison later after a removal.
 
-**Tests.** The last two of `mishaps/concurrent_joiners.rs`; `repro/membership/joiner_misses_a_saved_offline_exclusion` and `repro/sync/offline_removals_are_saved_before_their_merging_key`.
+**Tests.** The last two of `mishaps/concurrent_joiners.rs`; `tests/reproductions/membership/joiner_misses_a_saved_offline_exclusion` and `tests/reproductions/sync/offline_removals_are_saved_before_their_merging_key`.
 
 ## Announcements
 

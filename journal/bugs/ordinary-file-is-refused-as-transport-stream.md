@@ -11,4 +11,4 @@ Found by an independent tester (a model) of the clients, with a BMP of one color
 **Left.** A stream has no signature, so this remains a heuristic.
 
 **Tests.** `periodic_sync_byte_is_refused_only_with_continuity_counters`;
-`repro/clients/ordinary_file_is_refused_as_transport_stream`.
+`tests/reproductions/clients/ordinary_file_is_refused_as_transport_stream`.

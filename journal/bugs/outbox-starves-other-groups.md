@@ -17,4 +17,4 @@ cascade still precedes all sealing, because it may apply a removal.
 **Cost.** None measured.
 
 **Tests.** `backlog_of_one_group_does_not_delay_the_draft_of_another`,
-`repro/device/urgent_draft_waits_for_other_groups_backlog`.
+`tests/reproductions/device/urgent_draft_waits_for_other_groups_backlog`.

@@ -1,6 +1,6 @@
 # A recovered device republishes each earlier log of its user
 
-Rank 2. Status: narrowed. Found by `repro/membership/full_user_log_blocks_recovery_and_promotion`, which failed in about half of its runs on a loaded machine.
+Rank 2. Status: narrowed. Found by `tests/reproductions/membership/full_user_log_blocks_recovery_and_promotion`, which failed in about half of its runs on a loaded machine.
 
 **How it showed.** After 127 revocations, a recovered device sealed about 880 notices, and was admitted after 40 to 50 s.
 

@@ -18,4 +18,4 @@ not cover a message that came from one relay.
 read (not measured).
 
 **Tests.** `status::own_message_that_a_restored_store_receives_has_no_operation`, two tests in `interruptions.test.js`;
-`repro/web/restored_device_*` and `stalled_device_*`.
+`tests/reproductions/web/restored_device_*` and `stalled_device_*`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the web client. The page said that t
 
 **Cost.** The script, which also creates the 1,600 groups, takes 14 s with a debug build.
 
-**Tests.** "many new groups are read with few pending requests"; `repro/web/many_groups_report_device_not_running`.
+**Tests.** "many new groups are read with few pending requests"; `tests/reproductions/web/many_groups_report_device_not_running`.

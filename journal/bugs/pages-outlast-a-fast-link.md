@@ -18,4 +18,4 @@ The slowest message of eight further runs took 5.7 s.
 
 **Cost.** A handshake if a fast download stalls for 2 s. At 4 Mbit/s with a stall of 2.5 s after every 4 s, 10 MiB took 39.5 s, against 36.8 s at `f0017b5` (one run each).
 
-**Tests.** `omitted_urgent_message_overtakes_the_download_of_a_file`, and `repro/sync/download_delays_urgent_messages_after_a_fall_to_2g`.
+**Tests.** `omitted_urgent_message_overtakes_the_download_of_a_file`, and `tests/reproductions/sync/download_delays_urgent_messages_after_a_fall_to_2g`.

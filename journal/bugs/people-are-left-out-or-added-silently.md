@@ -18,4 +18,4 @@ both ends. A fragment under 64 characters is still ignored.
 **Cost.** A pasted message with a very long tracking URL is refused until that is deleted.
 
 **Tests.** `typed_input::pasted_tokens_are_accepted_by_every_command`, two tests in `people.test.js`;
-`repro/clients/contact_with_damaged_prefix_*`, `repro/web/roster_replacement_*` and `known_person_*`.
+`tests/reproductions/clients/contact_with_damaged_prefix_*`, `tests/reproductions/web/roster_replacement_*` and `known_person_*`.

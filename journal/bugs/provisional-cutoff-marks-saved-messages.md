@@ -25,7 +25,7 @@ One outside the frontier was replaced only once per user, because each replaceme
 | A time in the final cutoff too | A fast clock would mark saved messages for good. So a late message that is saved before the relays return ends unmarked. |
 
 **Cost.** An excluded device that sets its clock back is unmarked until the final cutoff, which a group without relays never gets. A cutoff has about 45 more bytes.
-An independent tester (a model) showed this with a clock that is an hour slow; `repro/history/slow_clock_leaves_late_messages_unmarked` is an expected failure. That message has the same
+An independent tester (a model) showed this with a clock that is an hour slow; `tests/reproductions/history/slow_clock_leaves_late_messages_unmarked` is an expected failure. That message has the same
 bytes as one that was saved an hour before the removal. The fix stays, because the old rule hid saved alarms with correct clocks. A second offline revocation before an export also moved the time for the first; each revocation now has its own time and `Cutoff` item.
 
 **What remains of K26.** A saved message is marked until an admin's next sync if its time is not below the second of the exclusion, as from a fast clock. It has the same bytes as a later message from a correct clock.
@@ -45,4 +45,4 @@ Two prototypes confirmed that. Ignoring the cutoff's time failed that test and t
 and failed four tests, such as `exported_exclusion_marks_only_what_was_written_after_it`.
 
 **Tests.** `second_exported_revocation_by_a_removed_user_marks_no_saved_message`, `exported_exclusion_marks_only_what_was_written_after_it`, the simulator's
-`removal_marks_later_messages_while_two_relays_are_down`, and `repro/history/removed_member_is_never_marked_with_two_relays_down`. The expected failure is in `mishaps/wrong_clocks.rs`.
+`removal_marks_later_messages_while_two_relays_are_down`, and `tests/reproductions/history/removed_member_is_never_marked_with_two_relays_down`. The expected failure is in `mishaps/wrong_clocks.rs`.

@@ -13,6 +13,6 @@ failed a queued addition and sealed the leave behind it, so that the addition co
 its group.
 
 **Test.** In `mishaps/overlapping_calls.rs`: `admin_cannot_demote_itself_while_its_rename_or_removal_is_queued` and
-`restore_fails_the_leave_behind_a_queued_addition`. `repro/clients/queued_rename_fails_after_own_demotion`.
+`restore_fails_the_leave_behind_a_queued_addition`. `tests/reproductions/clients/queued_rename_fails_after_own_demotion`.
 
 **Cost.** After an offline `remove-everywhere`, an admin has to sync before it steps down in a group that did not list that user.

@@ -16,4 +16,4 @@ for the fix.
 **Cost.** A camera's ordinary TIFF file with a maker note needs `--keep-metadata`.
 
 **Tests.** `photos::raw_photo_with_the_tiff_signature_is_refused_unless_it_is_dng`;
-`repro/clients/nef_and_cr2_photos_are_destroyed`.
+`tests/reproductions/clients/nef_and_cr2_photos_are_destroyed`.

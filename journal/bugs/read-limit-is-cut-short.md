@@ -8,4 +8,4 @@ Found by an independent tester (a model) of the command line and the API. `--lim
 
 **Fix.** It follows `next_cursor`. `dismiss` no longer concludes from a cut list that a message has no mark.
 
-**Tests.** `typed_input::read_prints_its_limit_of_long_messages`; `repro/clients/read_limit_is_cut_short_silently`.
+**Tests.** `typed_input::read_prints_its_limit_of_long_messages`; `tests/reproductions/clients/read_limit_is_cut_short_silently`.

@@ -13,4 +13,4 @@ both clients compare the two.
 **Rejected and left.** Nobody is told whether a readmitted user has the message.
 
 **Tests.** `status::acknowledgment_of_a_readmitted_user_does_not_count_for_a_recipient`;
-`repro/clients/readmitted_user_hides_a_missing_recipient`.
+`tests/reproductions/clients/readmitted_user_hides_a_missing_recipient`.

@@ -14,4 +14,4 @@ Deleting at each tombstone's record was rejected: compaction can move that behin
 Cost: one lookup per stored reply, and a pass over the messages of each affected topic at a rebuild.
 
 Tests: `rebuilt_index_signs_for_no_reply_whose_thread_was_in_a_discarded_part_of_the_log`,
-`rebuilt_index_signs_for_a_thread_whose_parent_follows_its_reply_in_the_log` and repro/operator/rebuilt_indexes_save_a_reply_without_its_thread.py.
+`rebuilt_index_signs_for_a_thread_whose_parent_follows_its_reply_in_the_log` and tests/reproductions/operator/rebuilt_indexes_save_a_reply_without_its_thread.py.

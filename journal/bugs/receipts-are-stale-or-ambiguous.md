@@ -14,4 +14,4 @@ member's name is equal after normalization.
 **Rejected and left.** Letters of different scripts that look alike are not detected.
 
 **Tests.** "an acknowledgment during a refresh is shown", "names that look equal get the user's ID";
-`repro/web/acknowledgment_during_refresh_*` and `same_name_has_no_id`.
+`tests/reproductions/web/acknowledgment_during_refresh_*` and `same_name_has_no_id`.

@@ -25,4 +25,4 @@ One notice per member, group and admin device, once.
 
 A reset before any admin of the group, or the member's own device, has started the new release still misses that group. CHANGELOG.md says to repeat it.
 
-Tests: `migrated_admin_records_the_group_for_a_member_that_has_never_joined` and repro/operator/recovery_misses_group_joined_from_old_invitation.py.
+Tests: `migrated_admin_records_the_group_for_a_member_that_has_never_joined` and tests/reproductions/operator/recovery_misses_group_joined_from_old_invitation.py.

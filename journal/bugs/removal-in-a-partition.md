@@ -16,4 +16,4 @@ Those reports take 2 to 4 s, which would have left a race that the relays' rule 
 
 **Cost.** The final cutoff waits until the relays return or the operator removes them. A [provisional one](provisional-cutoff-marks-saved-messages.md) covers that time.
 
-**Tests.** The simulator's `removal_in_a_partition_marks_only_what_its_other_side_has_not_saved`, and `repro/history/removal_in_a_partition_marks_saved_messages`.
+**Tests.** The simulator's `removal_in_a_partition_marks_only_what_its_other_side_has_not_saved`, and `tests/reproductions/history/removal_in_a_partition_marks_saved_messages`.

@@ -13,4 +13,4 @@ and skipping the epoch after a removal that arrives live would trust one relay's
 
 **Cost.** A former member downloads the control events of that epoch again at each connection.
 
-**Tests.** `member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_before` and `repro/membership/removed_member_misses_earlier_messages`; `former_member_holds_no_later_key_and_can_be_added_again` and `repro/membership/former_member_holds_later_events`.
+**Tests.** `member_that_imports_its_stale_removal_gets_the_messages_that_were_saved_before` and `tests/reproductions/membership/removed_member_misses_earlier_messages`; `former_member_holds_no_later_key_and_can_be_added_again` and `tests/reproductions/membership/former_member_holds_later_events`.

@@ -8,4 +8,4 @@ Rank 2. Status: fixed.
 
 **Fix.** A successor tracks and reports like an admin, and is believed like one. It could remove the user anyway.
 
-**Tests.** `user_is_told_that_a_successor_has_ratified_its_removal` and `repro/membership/removed_successor_stays_dropped`.
+**Tests.** `user_is_told_that_a_successor_has_ratified_its_removal` and `tests/reproductions/membership/removed_successor_stays_dropped`.

@@ -20,5 +20,5 @@ Another independent tester (a model) found that it also failed as "not permitted
 
 **Tests.** `offline_rename_is_hidden_from_a_member_whose_removal_is_saved`, `offline_rename_of_an_admin_whose_demotion_is_saved_fails`,
 `rename_after_a_restart_is_hidden_from_a_member_whose_removal_is_saved`, "a rename without a relay waits visibly";
-`repro/sync/rename_after_reconnection_reaches_a_removed_member`, `repro/clients/rename_is_refused_without_a_relay`.
+`tests/reproductions/sync/rename_after_reconnection_reaches_a_removed_member`, `tests/reproductions/clients/rename_is_refused_without_a_relay`.
 Expected to fail: `exported_rename_is_hidden_from_a_member_whose_removal_is_saved`.

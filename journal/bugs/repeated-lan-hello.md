@@ -12,4 +12,4 @@ Row N121, rank 2. Status: fixed.
 
 **Cost.** None.
 
-**Tests.** `second_hello_closes_the_connection`, `repro/guards/repeated_lan_hello_blocks_a_device`.
+**Tests.** `second_hello_closes_the_connection`, `tests/reproductions/guards/repeated_lan_hello_blocks_a_device`.

@@ -11,4 +11,4 @@ No row, rank 2. Status: fixed.
 **Fix.** The queue marks a promotion that a leave has made, and a leave with a successor deletes it. A separate promotion stays.
 
 **Test.** In `mishaps/overlapping_calls.rs`: `second_leave_does_not_keep_the_first_successor`.
-`repro/clients/replaced_successor_still_becomes_an_admin`.
+`tests/reproductions/clients/replaced_successor_still_becomes_an_admin`.

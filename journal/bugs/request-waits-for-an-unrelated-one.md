@@ -13,5 +13,5 @@ a stalled upload, and a contact 14 s for one image.
 delays other images; the search is inside quircs.
 
 **Tests.** `request_limits::large_body_waits_for_memory_and_a_message_does_not`,
-`qr_codes::decoding_does_not_wait_for_the_permit_of_the_other_parsers`; `repro/clients/small_chunked_*`,
-`repro/libraries/qr_image_*`.
+`qr_codes::decoding_does_not_wait_for_the_permit_of_the_other_parsers`; `tests/reproductions/clients/small_chunked_*`,
+`tests/reproductions/libraries/qr_image_*`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the operator's tools. A queued leave
 
 A tester (a model) of the fix found that a user who stays could not discard the failed leave, or its alert. It is now discarded like a failed addition.
 
-**Test.** `repro/operator/restore_repeats_a_failed_leave` and `restored_leave_cannot_be_discarded`.
+**Test.** `tests/reproductions/operator/restore_repeats_a_failed_leave` and `restored_leave_cannot_be_discarded`.

@@ -14,4 +14,4 @@ Latin letter before it.
 N 36.2 E` after Arabic text is displayed as the plain algorithm displays it, with the first number on the right.
 
 **Tests.** `bidirectional::numbers_after_latin_letters_stay_in_their_run`, "only long numbers are isolated";
-`repro/web/right_to_left_message_swaps_coordinates`.
+`tests/reproductions/web/right_to_left_message_swaps_coordinates`.

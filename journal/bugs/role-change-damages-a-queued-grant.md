@@ -12,4 +12,4 @@ message. By reading, a role change of a member also deleted the newer devices in
 **Fix.** The split grant stays ahead of the later changes. `set_role` first seals the device update, which never has to wait.
 
 **Test.** In `mishaps/overlapping_calls.rs`: `demoted_user_of_a_queued_addition_gets_the_later_drafts` and
-`role_change_keeps_the_new_device_of_a_queued_contact`. `repro/clients/demoted_queued_admin_misses_later_messages`.
+`role_change_keeps_the_new_device_of_a_queued_contact`. `tests/reproductions/clients/demoted_queued_admin_misses_later_messages`.

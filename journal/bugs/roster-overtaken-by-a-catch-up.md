@@ -16,6 +16,6 @@ names the people, if the catch-up has shown a removal or leave. For a roster, th
 existing API clients.
 
 **Test.** In `mishaps/overlapping_calls.rs`: `addition_fails_once_if_a_catch_up_shows_a_removal_after_the_user_was_chosen` and
-`reviewed_addition_fails_if_a_catch_up_shows_a_removal_from_another_group`. `repro/clients/roster_during_catch_up_readds_a_removed_member`.
+`reviewed_addition_fails_if_a_catch_up_shows_a_removal_from_another_group`. `tests/reproductions/clients/roster_during_catch_up_readds_a_removed_member`.
 
 **Cost.** The caller repeats the addition. The records are in memory, at most 16,384, so a restart between the two calls discards them.

@@ -11,6 +11,6 @@ No row, rank 1. Status: fixed.
 **Fix.** `removed_invitees` records such removals, and they count like removal events.
 
 **Test.** In `mishaps/overlapping_calls.rs`: `user_who_was_removed_while_queued_counts_as_removed`.
-`repro/clients/roster_readds_a_person_removed_while_queued`.
+`tests/reproductions/clients/roster_readds_a_person_removed_while_queued`.
 
 **Cost.** One row per removal. Other admins do not learn of it, because no event exists.

@@ -10,4 +10,4 @@ that had removed her.
 **Fix.** They are searched in all stored groups.
 
 **Tests.** `compositions::removed_user_needs_a_readmission_after_the_admin_has_left_that_group`;
-`repro/clients/roster_readds_a_person_removed_from_a_former_group`.
+`tests/reproductions/clients/roster_readds_a_person_removed_from_a_former_group`.

@@ -10,4 +10,4 @@ No row, rank 3. Status: fixed.
 
 **Fix.** Rosters apply it to every cell that is at least half as long as the row's contact. Applying it to all cells would refuse columns with links to documents. No cost.
 
-**Tests.** `no_person_is_skipped_or_added_by_a_guess`, and `repro/clients/roster_skips_a_second_contact_with_a_damaged_prefix`.
+**Tests.** `no_person_is_skipped_or_added_by_a_guess`, and `tests/reproductions/clients/roster_skips_a_second_contact_with_a_damaged_prefix`.

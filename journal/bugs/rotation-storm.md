@@ -26,4 +26,4 @@ A prototype staggered those rotations by roster index. It changed nothing in two
 Neither had a storm or a late message, and the prototype was not run on real processes.
 
 **Tests.** `burst_of_concurrent_changes_causes_one_repeated_merge` and `further_changes_do_not_shorten_the_merge_delay_of_a_member` in
-`mishaps/concurrent_joiners.rs`, and `repro/scale/concurrent_changes_cause_a_rotation_storm`.
+`mishaps/concurrent_joiners.rs`, and `tests/reproductions/scale/concurrent_changes_cause_a_rotation_storm`.

@@ -11,4 +11,4 @@ the devices.
 
 **Rejected and left.** It cannot know of a code that it fails to decode.
 
-**Tests.** "a picture with two link requests links neither"; `repro/web/scan_of_two_codes_takes_one_silently`.
+**Tests.** "a picture with two link requests links neither"; `tests/reproductions/web/scan_of_two_codes_takes_one_silently`.

@@ -11,4 +11,4 @@ his revoked phone joined and read.
 one user; it would otherwise have created a second conversation.
 
 **Tests.** "a user's second contact keeps its revoked device out";
-`repro/web/second_contact_with_a_revocation_is_discarded`.
+`tests/reproductions/web/second_contact_with_a_revocation_is_discarded`.

@@ -18,4 +18,4 @@ that a request without an answer may have taken effect.
 **Cost.** Later sends of that conversation wait behind an unanswered one.
 
 **Tests.** `compositions::key_whose_first_message_was_cancelled_is_not_a_repetition`, "a lost response neither denies a
-send nor hides the next"; `repro/clients/composition_with_a_freed_key_*`, `repro/web/lost_response_*`.
+send nor hides the next"; `tests/reproductions/clients/composition_with_a_freed_key_*`, `tests/reproductions/web/lost_response_*`.

@@ -11,7 +11,7 @@ its own readings cannot show a shorter one.
 the resume time, and no earlier round allows sealing. Without the thread, every such interval does, which costs a round and never leaks.
 
 A second tester found that the relays stayed "unreachable" across such a suspension, so that a LAN peer allowed sealing before any was dialed. The resume time
-now restarts an outage, during which the thread runs too (`peers_stop_standing_in_after_a_short_suspension`, `repro/sync/lan_peer_stands_in_after_a_short_suspension`).
+now restarts an outage, during which the thread runs too (`peers_stop_standing_in_after_a_short_suspension`, `tests/reproductions/sync/lan_peer_stands_in_after_a_short_suspension`).
 
 **Rejected.** A lower limit for the writer's readings would keep a device with a slow disk from ever sealing. `SIGCONT` does not cover frozen or sleeping
 machines, and belongs to the embedding program. A round for every draft costs a round trip per send, and still misses a suspension after that round.
@@ -21,4 +21,4 @@ machines, and belongs to the embedding program. A round for every draft costs a 
 **Limit.** An outage of the network alone that ends before a heartbeat is overdue gives the same input as none. The bound of ten seconds covers it.
 
 **Tests.** `round_before_an_unmonitored_second_allows_no_sealing`, `recent_round_is_repeated_after_a_short_suspension`, and in CI
-`repro/sync/short_suspension_seals_for_removed_member`.
+`tests/reproductions/sync/short_suspension_seals_for_removed_member`.

@@ -18,5 +18,5 @@ A device that had lacked IPv4 for 3 s stayed on such an IPv6 path, and sent no m
 
 **Cost.** While the resolver's first family is silent, each reconnection first tries it again. A first family that passes TLS's handshake and drops large packets is not avoided.
 
-**Tests.** `family_changes_until_a_handshake_completes`, `repro/operator/silent_address_family_is_not_avoided`
-and `repro/sync/device_keeps_an_address_family_with_a_broken_mtu`.
+**Tests.** `family_changes_until_a_handshake_completes`, `tests/reproductions/operator/silent_address_family_is_not_avoided`
+and `tests/reproductions/sync/device_keeps_an_address_family_with_a_broken_mtu`.

@@ -23,4 +23,4 @@ relays. Keys are pinned, so the old address learns nothing but the attempt.
 **What remains.** The first lookup of a process still takes its time, and a link whose round trip alone exceeds 6 s never connects.
 
 **Tests.** `answer_to_an_abandoned_attempt_serves_later_ones_until_it_is_replaced`, and
-`repro/sync/device_never_connects_with_a_slow_name_lookup`.
+`tests/reproductions/sync/device_never_connects_with_a_slow_name_lookup`.

@@ -10,4 +10,4 @@ Rank 2. Status: fixed.
 
 **Cost.** Repeating a demotion on an offline device that has used a relay is now an error.
 
-**Tests.** `demotion_by_a_device_that_lacks_the_promotion_takes_effect_or_fails` and `repro/clients/demotion_during_catch_up_does_nothing`.
+**Tests.** `demotion_by_a_device_that_lacks_the_promotion_takes_effect_or_fails` and `tests/reproductions/clients/demotion_during_catch_up_does_nothing`.

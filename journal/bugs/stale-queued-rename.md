@@ -12,6 +12,6 @@ a stopped device, `send Today` reached the first group.
 **Fix.** A queued rename fails if another has arrived since the call. A queued name also selects its group, so that this name is ambiguous
 until the sync.
 
-**Test.** In `mishaps/overlapping_calls.rs`: `queued_rename_fails_after_another_rename`. `repro/clients/queued_rename_redirects_a_message`.
+**Test.** In `mishaps/overlapping_calls.rs`: `queued_rename_fails_after_another_rename`. `tests/reproductions/clients/queued_rename_redirects_a_message`.
 
 **Cost.** A rename on a stale device fails also if the other one was earlier, and has to be repeated.

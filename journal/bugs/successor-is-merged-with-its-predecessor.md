@@ -13,4 +13,4 @@ the predecessor let a concurrent group win by its ID. A tester (a model) of the 
 
 **Later.** The key of a composition spans a succession too: see `../separate-compositions.md`.
 
-**Tests.** `successor_of_a_direct_conversation_has_its_own_name_and_idempotency_keys`; `repro/clients/keyed_file_is_repeated_in_a_successor` and `replaced_direct_group_is_selected`.
+**Tests.** `successor_of_a_direct_conversation_has_its_own_name_and_idempotency_keys`; `tests/reproductions/clients/keyed_file_is_repeated_in_a_successor` and `replaced_direct_group_is_selected`.

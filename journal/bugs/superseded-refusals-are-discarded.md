@@ -12,4 +12,4 @@ superseded attempt was dropped, which freed its connection for the next hedge.
 
 **Cost.** A batch that has been refused before can lose a hedge that would have succeeded, and is sent again.
 
-**Tests.** `refusal_that_takes_longer_than_a_hedge_is_acted_on`, `repro/operator/slow_links_discard_every_refusal`.
+**Tests.** `refusal_that_takes_longer_than_a_hedge_is_acted_on`, `tests/reproductions/operator/slow_links_discard_every_refusal`.

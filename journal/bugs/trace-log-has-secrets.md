@@ -13,4 +13,4 @@ token, messages and files.
 
 **Cost.** The debug records of libraries are not available.
 
-**Tests.** `typed_input::trace_log_has_no_token_and_no_plaintext`; `repro/guards/trace_log_has_token_and_plaintext`.
+**Tests.** `typed_input::trace_log_has_no_token_and_no_plaintext`; `tests/reproductions/guards/trace_log_has_token_and_plaintext`.

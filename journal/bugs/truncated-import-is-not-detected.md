@@ -9,4 +9,4 @@ It was known. An export of 0.1.0 that is cut at a line end has the same bytes as
 
 Success needs evidence, so `hoska import` and `Import.finish` now import the events of such a file and then fail, unless the caller allows an unverified one. The bindings had not even warned.
 The cost is that a whole export of 0.1.0 needs that option too. Tests: `import_without_checksums_keeps_its_events_and_succeeds_only_on_request` and
-`repro/operator/truncated_export_of_the_first_release_is_imported`.
+`tests/reproductions/operator/truncated_export_of_the_first_release_is_imported`.

@@ -18,4 +18,4 @@ now requires the opposite.
 **Cost.** A word with a wrong or a partial accent finds nobody.
 
 **Tests.** `names::typed_marks_never_match_other_marks`,
-`lookup::accents_are_optional_and_decide_between_names_if_typed`; `repro/followup/typed_accent_selects_another_person`.
+`lookup::accents_are_optional_and_decide_between_names_if_typed`; `tests/reproductions/followup/typed_accent_selects_another_person`.

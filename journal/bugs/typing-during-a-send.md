@@ -18,5 +18,5 @@ with "FirstSecond" during a send now types "Second".
 
 **Later.** Returning a refused send to the text field joined messages. It is now a card, and the cost is gone: see `../separate-compositions.md`.
 
-**Tests.** "typing during a send starts a message with the urgency shown"; `repro/web/typing_during_send_*` and
+**Tests.** "typing during a send starts a message with the urgency shown"; `tests/reproductions/web/typing_during_send_*` and
 `second_urgent_message_*`.

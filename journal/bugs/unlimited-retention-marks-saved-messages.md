@@ -18,4 +18,4 @@ which make the same test. Believing every report would let one relay unmark late
 
 A network that became unlimited with an earlier release must set a period and then `--unlimited` again. Relays keep sweeping hourly, and delete nothing.
 
-Tests: `removal_after_retention_has_become_unlimited_marks_no_expired_message` and repro/operator/unlimited_retention_marks_saved_messages.py.
+Tests: `removal_after_retention_has_become_unlimited_marks_no_expired_message` and tests/reproductions/operator/unlimited_retention_marks_saved_messages.py.

@@ -14,4 +14,4 @@ name of a group.
 **Cost.** An unquoted greeting without punctuation is refused.
 
 **Tests.** `typed_input::pasted_tokens_are_accepted_by_every_command`;
-`repro/clients/unquoted_group_name_adds_to_another_group`.
+`tests/reproductions/clients/unquoted_group_name_adds_to_another_group`.

@@ -15,7 +15,7 @@ composition is in use.
 
 **Rejected and left.** Sending the expected fields instead of a hash depends on floats surviving two JSON round trips.
 
-**Tests.** Three tests in `interruptions.test.js`; `repro/web/second_window_*`, `restart_on_same_port_*` and
+**Tests.** Three tests in `interruptions.test.js`; `tests/reproductions/web/second_window_*`, `restart_on_same_port_*` and
 `direct_conversation_has_two_compositions`.
 
 **Later.** The merge scrambled texts, and is deleted with the token's adoption: see `../separate-compositions.md`.

@@ -23,4 +23,4 @@ Exempting every removal, as 0.1.0 did, was rejected. A thief with a current rele
 A removal that the revoking device had not received is void, as with a current revocation. Keys that were restored before this fix stay known.
 
 Tests: `revocation_with_heads_keeps_the_removals_that_precede_it`, `revocation_with_heads_voids_a_concurrent_removal` (the unchanged side),
-and repro/operator/upgrade_voids_a_removal.py.
+and tests/reproductions/operator/upgrade_voids_a_removal.py.

@@ -29,4 +29,4 @@ other's configured directory. They cannot tell that from the first start of a ne
 
 Tests: `directory_without_a_history_is_not_replaced_by_one_with_other_settings`, `network_without_a_history_adopts_no_branch_from_a_relay_of_an_outdated_copy`,
 `two_of_five_relays_on_empty_disks_do_not_confirm_each_other`, `relays_that_have_missed_a_change_of_an_earlier_release_adopt_it` and
-repro/operator/upgraded_network_accepts_outdated_operator_copy.py.
+tests/reproductions/operator/upgraded_network_accepts_outdated_operator_copy.py.

@@ -22,4 +22,4 @@ after the iteration's only yield. The relay's loops use `mio`, whose waker stays
 
 **Tests.** `command_wakes_a_writer_whose_earlier_registration_was_consumed` (`runtime/writer.rs`) builds the state that the
 preempted sender leaves. No test can stop a sender inside tokio's `send`, so the race itself is left to
-`repro/web/offline_device_stops_responding`.
+`tests/reproductions/web/offline_device_stops_responding`.

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""One image of distorted QR codes must not block other requests. With --control, the image is
+blank.
+"""
+
+import base64
+import time
+import zlib
+from contextlib import suppress
+
+from support.client import ContractError, Environment
+from support.common import IS_CONTROL, run_scenario
+from support.libraries import MEMORY_LIMIT_PREFIX, start_thread
+
+WIDTH, HEIGHT, TILE_COUNT = 320, 240, 8
+MAX_DELAY_S = 2
+# QR codes seen in perspective: one bit per pixel, compressed with zlib.
+TILE = """
+eNrtmV9sG0d+x2c8Pq4CMxwFfjgqYblyDSQvQUOZQU0jG60DA81LAL82QIFbVWcxBwQ4ugrOq0bHWYU5rYGqoYsDemTjiO7L5TXtvaRALl5mc6aDo8Uc
+8tIDjHrXzJF3QBANs4E9jDY7/a0OBbSk4OS5yL4J+nB2/vz+fL+zCH33fPd893z3fPf8f3pU71tyI/6tOH0kZr8NVzohVPFtONJQufg2XF2O5DfPsVSr
+h4/IUfhNXMWjAhYjrW/gLjqVEipdlNaRbxjP4cgpSWmRBy+monuoL6SoEDF6MCdRX+qCE+E/aJJ5XfK+RCUPzTyQU+uS5yKkIERhkvkHcloFUeLQUH8A
+J4ErVQglnd1QD/NIOTzOcEjl6EOuSGJHGouOIEUeCmKRUfyOB/+1uaZGRCgymj2Uy6O9mHMqlobyRFAZaYdxMoekvc+hEsLuPqeIwzgDtk2JjhrxX+5l
+KvvAmVMgy0EMEBnCBqKIuBZwjiIqU3HGbl90gfsMoRyK0PNWRnUdJric4sRCp96RfQuF8bEAFzhMTnFECtyhQndgiipwMq9K6xBOqQssWiIDCbqpwiyl
+el1alySf3GxFlQSiD841TEEgyEiFaKjcHx3CwUusLMp5jyNV8hS8FnHuT3FYyv0k0tp9RO5wmKFF+WiaQzBpNebKASL2OzBP2MIl35/gMqiqcN1C2mI5
+wMSmDiqZNFKnOBpWlRndwjK/HGy4NvWQyWAxvjvJyUiBxc4E76+Oap36/3H9SU6R8n4OoXXOimPgIEgZg+1xJzkYUOQQ3ru3XGxbSl06iFF2GIdUDvHr
+bgYl4sDgrsUoPpTLzSLMHSXI6g4csWutZnB/miOelgZO6P8xF+JepA4tPsBueK4zHS8IGWgtLKkelpEuEPd9N1TsCe6khF+upi55WYo3pK8LuuD3gZus
+IDpzYNAqwc2bD1nSdwRFJ1xnZppDFvLc8KjScOYM2ncQhWRyFHuag5LQcdLlLbdRyD/mIIlIzPFp7sRWCnWXnE7jbB6WIUPi2oo9GfcMoeVjVs75u3eG
+dacac3LPte0pzkTZZexpeOu034M8ExDTUto2nspLlP2A3C9kHdWiHuuIuL5Ku47wFDfbVXrGW0i1sdA7EkoRJNL0aCiLNgn13bzeW8s+a0s/RxxmHdLG
+HlUQVf7bVeVNM6e9Kv27BLaO0ymO6O+y4VVnTopsqJn3fde1UMQzU/P7ImR7f+oKc3HvTT5jcuzCWmCWeKo+e+fbjVsNVigHjnKFo5M2FCt8d4LLaDu4
+h/+p3dCRUhgodQ9pCucR9uaS3GD9Bvpd022+pW9SbUWhESr9mUs2krTx5ACdueo2a/rm+eiHwOklhY4iNJ9LcIsGHbpz1u8bNbV2s2JQGeoRpTCq+l5i
+T/KvPNQfNdvjVur7LY4dAHQZUJA+euJE1PfX174YN3rjoLoi8+hjJYJ05vdU30lyEBqSr1lyHIj1YLPCU9DeWtyXfbdzkFNGu1I6DTj4kffC2D4tUjmo
+wwUf2oPbOxjLGzvRevuK2pFz/d79GhWbMYeWQnTOdQ5w2tEdc/5FK0Li+7u9oZtmGxpUF6jUSHcP5lFWuxHiN1ElLZSdQdnNMvwBYmT/TeOD3Fzo87kW
+Mh5+lHRXzrUf24OCwSAgiaOL9YMVKDLeae74fbxJNlfIDSV4zpUS6hfpSMEOnlpkLLRuL7ln7rqbLx/ffq3gnYYGo8q+LbIJrlqYqy8itxX+7pdfn2l2
+/+psSR/5LSkUoVw/GFRsodnLz/Zkd68v8dX3FMtEF30HXiqUg4GfMs9Ycrvw6Xq3HNT9rRK+ZqL4zASzaIJDa1x7TDPTN8pFvOuUvAIcuXR0i1nyIKeQ
+Mc8WU82et3pyo95u9ecRhxbHIM0THFEdS3Bcu+Ottms3O60AIThxwWw6wUVECfmJmux/+aOaY1/lqOJ7ujAhUtlBDnP69lbJUMb9nTWns7HFDXbC00wT
+wSrUgxzaKadnX1YariJvD61biy9VQVpWTRTQZL2CCpUxbn3vcs+uRxes3i/NRXSkxEIECRcliiSWw0/bG5a009xwbvzQzCMioB+PpJ/gBA3udHGNjH+e
+RqjzR7OgCiJbUvrSWzzIgXTO9ewabhZTaLYn/rmgyg4UPxmxZNtf6kY5abt+S9/MFT5lnxRi7YK4hHqQ4Iyd6rMh6fmSKb8tmKvFR0EcVBAnEUpKu8qH
+bMEj1/3wHglMk+vbCAHn4QHSExW1YJ7HS6QZfJ6qBaLCGSzyKADYm9cTeq0wl06tPmL95x9sdyh4UfZhS+PzdPTrCS5/PPPEapYU1mrB4NVQtYsEAs9B
+2lndTXApMjBG28WzTXccFXeqRFeAk7AIPZHnEIADbbzNl1o9X+VetXge2iSINg0pnUS/JGfKcrzFX7x+wyCR2Sp+ZMUNXsI7y8m+ml2VXnfuqj5YX82t
+uaQJMgoUDXBsov8Stb+jds8P9HvZdZdsI/BACJomYkl9QJRm/0a+6+8WB2thu/U2gooac6kklzquhEcubO28WD+1UnGa4SrZjXIxp8gEp5y6sJf52+4g
+6y6unHVUj+CoqmlMmArfTbx20Qyi3E0jHVQNRzzRBi6nlZhgu5wn670s/CQtjG70kycdYfR0K8odLbEG45Uk94v+/HL31fDjleXucFC4/pZ1RENZBs4F
+JThcO2JUnPLWeFDc+cFrfKHpkXjvoDegmSSXMZDvHRvJ1YHaDZfGnID0xSAJUbJRB3kLLXlnfHn/jyR8dsgdV0b7xmuSa3azRvurH/elcKK54YIDjUfE
+mlVtJc2WdavxSnug4zF3IvMV3WE1Kb2YS+ri6tGPGmlrWX9IvHOkaqTPQ+WDNK/LuxO3AEZ67et06sd6Uz6dqhZ6f2pAvsmRHyd6Ml56UpbKdO5KsLjy
+qtYeC90CbX8IN+y/b76C/93i+ZXiT621z4Djc4dwg9MlI/1cvxOlVoP7Vi4NnJfHMpROUpV4tDHq+QGI98C3SS99Bg4sn4f2n+Tm+G8asuMXRLX4K3+T
+9DJZzvF2Tg+1QjI/wvE1+jPvSeAWxm9/QC/P8nkcaXpX05Pze0Ocxhs884/rxbU3g67SmOUYx2+d4Igi6YZ1f+Z57au1mhuVr1APRDtwR5IcfZv+ZuN2
+T5DSytngaPV5j4bYBSXrTOjxVJn6V7/+3v3jpXItWMwrGrhL4KBfTuh2xvye3AiKDSOwcvnj6+Bvz0FfBSU74c7HnhwsP33m2kZxJst4iKUDzuCStJQk
+t9vmkbGqiWV3ofGY+AwKc8yZzCIT5/s6HxinxqBs3tw+zm+YGPyoME08Ke/ZFl9ZLbwYOe1WqzCKDBJz0LkqSeys2r1XJnPN8GOcOzbflv19joFCTZ4v
+/H5lNTV3rTu20sTBw8AFr/A6k97ERZBB+sPiYrb4kf/eLeeluSBwO5FSjyV+kqtQ2UM/rZ1s+qHrmaoMNjrSpnSKm32+eixj/qrdlF1kmHovwjVZpzSY
+4lbWF7ZlcWxlfrtpPCzb0RIUfEw5neCyP3h2rhHgpp1uDyp0tyk9C9WhfeNJbmahuXVqqdGjr72ksT/8YsgNFKDYyfkTpgKb3cfXbqXp5gv6fShbHNoq
+aCIsk3dKGtl8ORyYvRQzuieGX1WesiSPOV8mnYqmyFtjD9VtqW0Z5X4hPcO4h8gUV1LCnu+5YMM0ZLBCEcz0SCLs+9EEp3bfXwrvDGvaYmlpb34B1MaS
+FNg5FyXij5QyN2fXw/zSJ1reNFyUVRqLYFqJQ5LXKkTExV5urp9ahHKJsqVP04tIhXSb5OTD47DbGYr5x9eedrONNS/9lyi3rguSvBkjEOfdG0qfI4j9
+M80rFbc7jzRNl65MDpjHlW71CbeUMU7Jf2lWnu7toJymxXE1ce+jFCL1S/caKxTubFwtpHsDEPMatOreBEd49Xj33eWgsLY9ExZmyoOcBpu/J631iUS6
+9zenbv3r8heFi9vpUCuVB2lQZJAhVvJiSqAVUhhvFngW11GoRmU3DbZxmgtRmTzXoAWxV+9V1ObgH5R0fBdmsuRFFw4RQT9q0AU5rNN7qqgUdKIIA1WZ
+fDfB3UYkNceOzQ1raXXzL0K0AIUKhoLOmthnqBLnyo2nzjSHn2itzdyvie6Axje5nNAl2OEO47TZ6AWy1e/qC9tItUzO9Yl2qTrcaBXn/mu9O+y0CrcX
+zVnojJW4l1MvyYkld6EptZ2B8gnSGyYIkjf2ez5N5Jtql16AKiS7eFAsuM1xLFzo7DRH6tljtBmWdvDd4vzv/23Nw3YNZhZLyiT3Rq64nQ1h3JD4rW04
+UxvtopE3eYuqWNqZhvbe36vBr5WhHcIYl5DEvpfPJrnT+OZcqP91tRro1207tGK1Gz3iR3k1WSZLGzce1RYGLJTxHUSsmTmK8kvyczVKcns36PpXK0+9
+p47uONo8LLOAMtB+PTV511oKn09HK6u9RcVLdzMwXQrRl4c6pEbJpYQsXR0WPtm+EKZ3DBTbMQ9cGHEW80kux1JMVrJ541bv87MwHtmfGBHaYpI7Uk0t
+61FWddzhdrxNOJZNkEehlkqUcSVSntb/582bjpeCiSsh9mKuKJ2kX4iUEUnL5s85/jwVX5FK38vt57mTnuRcZXS1MNqIKlDjYBc9LeZcJ9kGNeS7ttXT
+nru7Oh9zOhgUwJjtkOSBoL6Du1JuyCKaMVcluDEN3KptiyRHvL413xWXrsE5MFGJUBq4TWZB309yo75VdIzyl2p8v8cjyFJd2uClRPIe7jRwuj+odLVY
+rc9KD5zM2BaINZI336WRtPRd9yK1UJx3cfuFoYCzJjgfBIN0pA6Hyq5Q6e45r8acbl2a5NCFgHcEyqVYRg3BFZlZSCEKq0puSwetB8Gug0OlRXdDItbB
+/HKLehNfLk7aFg0gBICrUx9GY+8Cx2ny2ptAYgoy/pmFHgkv1Wn/Q3SUgfGp8F1+P5FuMJMQsatWKhcyivugNa7HBYPLpK1QoJWFWbWLMrkSi/Cec1SJ
+7RtwaILjKJcFA6he1SUHaaX0gBP46yhZNhQdvF+aoRk1BMnyWHwrH2uNDchfkbSD0iuBE2N3IPIMjYGZpuoueHOsJvQQRbpfgtfG11NgjOI4hV4ec7sJ
+HZFBpH/zaGwAdXAIoXJdqsANfQ97CYOemUd9O77GCp8Bh+BAfmRibQCPl/iak1nEMce8nAmKHjgVasHYdd22h+YPcrrv0PjLGjJHfttRaFwzwnMOSbpf
+lNdHwJUucpTlxDHoLuSHAqIYT3C5eLzbEKwo46lOlY6wRAQ4VJzgWN+hnjmSDuVgjehoJDn5ML49SOZlzO268ec0KmMOVIusgd6FqpHgNNa3ZCf0O1b8
+qYxlcETlngMie53UDnIl1r8MZ3USTDuTFs9A+2T73vdycsUl5tZZJ1I7l+PQ4RFwulhXxraVTPOS7Lyh2vmcUo9d/kjWQlQymQ1JnmyXJRpzoBsyuX1u
+LyyZR4FDE13fRJ0MhGA65gTzmAxZbBUa8J+E3Fjf/9qDFJrPPSMUD4Iu5uifBcdBce8o6l6UVaQalirY0xhw5yU4eDrBhVQVizmFq5FZwaGmQFkJYu9L
+eYKjckcVR3JxBRK8HUsqpcD3fS3fSywYovgyDhm47QhMqhNnAoczhoqQlM9qpNeB80gvNrNwLD1U4CqkuUhyGLg+vIjY0u+7nddBY0OE+R6XlcmPq3Up
+A+8Zm3rEtW2QKSrYVQ/J9OTnChpfAus29kjHroc8ijslyPbJ+3s1w+QI0hJzMrTr8pE4k9FszP0v6foD3w==
+"""
+
+
+def run(environment: Environment) -> tuple[bool, str]:
+    device = (
+        environment.start_cluster()
+        .create_device("alice")
+        .start(offline=True, command_prefix=MEMORY_LIMIT_PREFIX)
+    )
+    bits = "".join(f"{byte:08b}" for byte in zlib.decompress(base64.b64decode(TILE)))
+    pixels = bytes(30 if bit == "1" and not IS_CONTROL else 230 for bit in bits) * TILE_COUNT
+
+    def decode_image() -> None:
+        path = f"/v1/qr-codes/decode?width={WIDTH}&height={HEIGHT * TILE_COUNT}"
+        with suppress(ContractError), device.open_response("POST", path, pixels) as response:
+            response.read()
+
+    contact = device.get_identity()["contact"]
+    start_thread(decode_image)
+    time.sleep(0.3)
+    started_at = time.monotonic()
+    device.request_json("POST", "/v1/contacts/parse", {"text": contact})
+    delay_s = time.monotonic() - started_at
+    return (
+        delay_s <= MAX_DELAY_S,
+        f"expected one contact to parse within {MAX_DELAY_S} s; got {delay_s:.1f} s",
+    )
+
+
+run_scenario(run)
