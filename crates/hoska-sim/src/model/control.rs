@@ -69,7 +69,7 @@ impl Control {
         }
     }
 
-    pub(super) fn get_authority(&self) -> Option<Id> {
+    pub fn get_authority(&self) -> Option<Id> {
         match self.operation {
             Operation::Create { .. } | Operation::Rotate { .. } => None,
             Operation::Grant { authority, .. }

@@ -1,6 +1,6 @@
 //! Which membership events are void: objections, and the ratifications that overrule them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::body::{Amendment, Role};
 use super::{Author, EventSet, History, Id, Log, View};
