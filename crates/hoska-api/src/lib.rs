@@ -17,6 +17,7 @@ pub mod groups;
 pub mod messages;
 mod openapi;
 pub mod operations;
+pub mod push;
 mod qr_codes;
 pub mod read_markers;
 #[cfg(feature = "relay-errors")]
@@ -58,6 +59,7 @@ fn collect_routes() -> Routes {
         .merge(messages::build_routes())
         .merge(files::build_routes())
         .merge(read_markers::build_routes())
+        .merge(push::build_routes())
         .merge(urgent::build_routes())
         .merge(compositions::build_routes())
         .merge(operations::build_routes())

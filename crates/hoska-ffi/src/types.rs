@@ -423,6 +423,10 @@ struct Connectivity {
     last_error: Option<String>,
     #[uniffi(default)]
     is_credential_refused: bool,
+    #[uniffi(default)]
+    push_relay_count: Count,
+    #[uniffi(default)]
+    push_error: Option<String>,
 }
 
 #[uniffi::remote(Record)]

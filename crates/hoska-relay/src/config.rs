@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, FileError, Versioned};
+pub use crate::push::PushService;
 
 /// The version of the configuration file's format.
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -39,6 +40,18 @@ pub struct RelayConfig {
     /// What `wss` needs. Every socket accepts a plain WebSocket without it.
     #[serde(default)]
     pub websocket: WebSocketConfig,
+    /// Without it, the relay sends no Web Push.
+    pub push: Option<PushConfig>,
+}
+
+/// Where a relay may send a Web Push.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PushConfig {
+    /// A `mailto:` or `https:` URL of the operator, for the push services.
+    pub contact: String,
+    /// The only origins that the relay calls.
+    pub services: Vec<PushService>,
 }
 
 /// How a relay accepts WebSockets from the internet.

@@ -1,11 +1,12 @@
 //! The identity, limits and counters that all components of a relay share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hoska_wire::signature::SigningKey;
 use hoska_wire::{Envelope, RelayId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::admin::RelayStatus;
 use crate::config::Limits;
@@ -14,6 +15,7 @@ use crate::endpoint::Time;
 use crate::fragments::FragmentCache;
 use crate::metrics::Metrics;
 use crate::partition_set::PartitionSet;
+use crate::push::{MAX_QUEUED_REGISTRATIONS, PushInput};
 
 #[cfg(feature = "test-hooks")]
 type OmissionFilter = Box<dyn Fn(&Envelope) -> bool + Send + Sync>;
@@ -53,8 +55,11 @@ pub(crate) struct Context {
     pub saved_directory: Mutex<(u64, bool)>,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
+    /// Set if the relay sends Web Push.
+    pub push_queue: OnceLock<mpsc::Sender<PushInput>>,
+    pub push_registration_permits: Arc<Semaphore>,
     #[cfg(feature = "test-hooks")]
-    pub omission_filter: std::sync::OnceLock<OmissionFilter>,
+    pub omission_filter: OnceLock<OmissionFilter>,
 }
 
 impl Context {
@@ -73,6 +78,8 @@ impl Context {
             saved_directory: Mutex::default(),
             quotas,
             fragments,
+            push_queue: OnceLock::new(),
+            push_registration_permits: Semaphore::new(MAX_QUEUED_REGISTRATIONS).into(),
             #[cfg(feature = "test-hooks")]
             omission_filter: Default::default(),
         })

@@ -32,6 +32,7 @@ pub mod ports;
 mod pressure;
 mod protocol;
 pub mod provision;
+mod push;
 mod rate_limit;
 mod reader;
 mod recent_map;

@@ -184,6 +184,11 @@ pub(crate) enum ShardInput {
         ids: Vec<ShortId>,
         versions: Vec<ReplicaVersion>,
     },
+    /// Starts or ends the reports of these topics' events to [`crate::push`].
+    WatchTopics {
+        topics: Vec<Topic>,
+        is_watched: bool,
+    },
     Response(ConnectionKey, RelayFrame),
     /// The router has dropped inputs of these topics while the shard was stalled.
     Skipped(Vec<Topic>),

@@ -78,6 +78,12 @@ define_metrics! {
     handshakes: Counter = Counter::default(),
     /// Device connections that were established inside a WebSocket.
     websocket_handshakes: Counter = Counter::default(),
+    /// The Web Push subscriptions that the relay holds.
+    push_subscriptions: Gauge = Gauge::default(),
+    /// Web Pushes that a push service has accepted.
+    web_pushes: Counter = Counter::default(),
+    /// Web Pushes that have failed. Each is repeated after a minute.
+    failed_web_pushes: Counter = Counter::default(),
     /// Connections that were closed because too many handshakes were in progress.
     shed_connections: Counter = Counter::default(),
     /// Group commits, each with one fsync.

@@ -36,4 +36,9 @@ pub struct Connectivity {
     /// Whether a relay has refused the credential as revoked or invalid, and none has accepted it since.
     #[serde(default)]
     pub is_credential_refused: bool,
+    /// How many of the edge and the standby have saved the app's Web Push subscription.
+    #[serde(default)]
+    pub push_relay_count: usize,
+    /// Why one of them has refused it.
+    pub push_error: Option<String>,
 }

@@ -9,6 +9,7 @@ use hoska_wire::frame::{DeviceFrame, Partner, RelayFrame, RequestId};
 use hoska_wire::{RelayEntry, RelayId};
 
 use crate::Time;
+use crate::client::PushRegistration;
 use crate::lag::LagMeter;
 use crate::rate::RateMeter;
 
@@ -100,6 +101,7 @@ pub(super) struct Link {
     pub has_overlapped_edge: bool,
     /// Only the first request is answered.
     pub has_requested_directory: bool,
+    pub push: Option<Box<PushRegistration>>,
     /// Each relay has its own, so that a dishonest one cannot spoil the pages of another.
     pub directory_assembler: DirectoryAssembler,
     /// Frames that have not been passed to the transport.
@@ -151,6 +153,7 @@ impl Link {
             partner: None,
             has_overlapped_edge: false,
             has_requested_directory: false,
+            push: None,
             directory_assembler: DirectoryAssembler::default(),
             output: Vec::new(),
             writes: Vec::new(),

@@ -14,6 +14,7 @@ pub use crate::front_coding::{
 };
 use crate::id::{EventId, ShortId, Topic, WrapHint};
 use crate::lease::{Lease, LeaseRequest, LeaseTerms};
+use crate::push::PushSubscription;
 use crate::query::{Answer, Query, Range};
 pub use crate::receipt::{Receipt, StoreId};
 use crate::signature::Signature;
@@ -153,6 +154,9 @@ pub enum DeviceFrame {
     Echo(u32),
     /// Starts, changes or ends the leases of all subscriptions.
     RequestLeases(LeaseRequest),
+    /// Asks for a Web Push after any later message of the subscribed topics that this frame does not
+    /// follow. The response is [`RelayFrame::PushRegistered`].
+    RegisterPush(Box<PushSubscription>),
 }
 
 /// A frame from a relay to a device.
@@ -268,6 +272,8 @@ pub enum RelayFrame {
     LeaseTerms(LeaseTerms),
     /// It shows that the connection is alive, and leaves the heartbeat interval as it is.
     Lease(Lease),
+    /// Whether the relay has saved the subscription of [`DeviceFrame::RegisterPush`].
+    PushRegistered(Result<(), Refusal>),
 }
 
 /// Replicas that store the same events of a topic.

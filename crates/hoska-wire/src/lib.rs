@@ -17,6 +17,7 @@ pub mod id;
 pub mod lease;
 pub mod network;
 pub mod placement;
+pub mod push;
 pub mod query;
 mod receipt;
 pub mod reconcile;

@@ -61,6 +61,8 @@ pub enum Command<'a> {
     SetOffline(bool),
     /// Changes [`CoreOptions::is_low_power`].
     SetLowPower(bool),
+    /// Asks the edge and the standby for Web Push.
+    RegisterPush(Box<hoska_wire::push::PushSubscription>),
 }
 
 /// The other end of a connection. Each kind numbers its connections separately.

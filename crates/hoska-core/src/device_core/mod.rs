@@ -161,6 +161,7 @@ impl DeviceCore {
             }
             Command::SetOffline(is_offline) => self.client.set_offline(is_offline),
             Command::SetLowPower(is_low_power) => self.client.set_low_power(is_low_power),
+            Command::RegisterPush(subscription) => self.client.register_push(*subscription),
         }
         if let Some(iteration) = &mut self.iteration {
             iteration.call_time = self.clock.read_platform_time() - iteration.start_time;

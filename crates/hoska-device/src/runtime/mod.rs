@@ -21,6 +21,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hoska_wire::push::PushSubscription;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::backup::BackupReader;
@@ -311,6 +312,13 @@ impl Device {
         let command = Command::SetLowPower(is_low_power);
         self.send_command(command).await?;
         // Commands run in order, so the connectivity has changed when this call returns.
+        self.call(|_| Ok(())).await
+    }
+
+    /// Asks the edge and the standby to push when a later message arrives and this call does not follow
+    /// within seconds. [`Connectivity::push_relay_count`] has the result.
+    pub async fn register_push(&self, subscription: PushSubscription) -> Result<(), Error> {
+        self.send_command(Command::RegisterPush(subscription.into())).await?;
         self.call(|_| Ok(())).await
     }
 

@@ -26,7 +26,7 @@ use hoska_wire::placement::{PRIMARY_COUNT, get_partition, rank_relays};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use relays::{read_cpu_seconds, report_cpu_time, start_relay};
+use relays::{measure_connection_usage, read_cpu_seconds, report_cpu_time, start_relay};
 use support::client::{Client, create_network, wait_until_ready};
 use support::{Group, WRAP_HINT, assemble};
 use tokio::sync::mpsc;
@@ -61,6 +61,12 @@ struct Arguments {
     /// Subscribe to each group at one of its primary replicas, and not to all groups at one edge.
     #[arg(long)]
     connect_to_primaries: bool,
+    /// Connect through plain WebSockets, as a reverse proxy does.
+    #[arg(long)]
+    websocket: bool,
+    /// Connect through `wss`. The file has a certificate and its key.
+    #[arg(long, value_name = "PEM_FILE", conflicts_with = "websocket")]
+    certificate: Option<PathBuf>,
     /// Run one relay with this configuration.
     #[arg(long, hide = true)]
     serve: Option<PathBuf>,
@@ -81,7 +87,16 @@ fn main() {
 
 async fn run_benchmark(arguments: &Arguments) {
     let root = tempfile::tempdir().unwrap();
-    let operator = create_network(root.path(), arguments.relays);
+    let mut operator = create_network(root.path(), arguments.relays);
+    let scheme =
+        arguments.certificate.as_ref().map(|_| "wss").or(arguments.websocket.then_some("ws"));
+    for (relay, scheme) in
+        operator.directory().relays.clone().into_iter().flat_map(|it| Some((it, scheme?)))
+    {
+        operator
+            .set_websocket_url(relay.id, Some(format!("{scheme}://{}", relay.address)))
+            .unwrap();
+    }
     let relays: Vec<_> =
         operator.list_relays().iter().map(|files| start_relay(files, arguments)).collect();
     wait_until_ready(&operator).await;
@@ -100,9 +115,14 @@ async fn run_benchmark(arguments: &Arguments) {
     while totals.receipt_count.load(Relaxed) < (groups.len() * PRIMARY_COUNT) as u64 {
         sleep(Duration::from_millis(10)).await;
     }
+    let usage_before = measure_connection_usage(&relays);
     let (subscribers, member_counts) =
         connect_devices(&operator, &groups, arguments, &totals).await;
     sleep(Duration::from_secs(1)).await;
+    let usage = measure_connection_usage(&relays);
+    let [seconds, kibibytes] =
+        [0, 1].map(|it| (usage[it] - usage_before[it]) / subscribers.len() as f64);
+    println!("a connection takes {:.0} µs to establish, and {kibibytes:.1} KiB", seconds * 1e6);
 
     let weights =
         WeightedIndex::new((1..=groups.len()).map(|rank| (rank as f64).powf(-arguments.skew)))

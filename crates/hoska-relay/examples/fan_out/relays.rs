@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use hoska_relay::RelayConfig;
+use hoska_relay::config::CertificateFiles;
 use hoska_relay::provision::RelayFiles;
 
 use crate::Arguments;
@@ -22,6 +24,9 @@ pub fn start_relay(files: &RelayFiles, arguments: &Arguments) -> RelayProcess {
     let mut config = RelayConfig::load(&files.config_file).unwrap();
     config.limits.max_coalescing_delay_ms = arguments.max_coalescing_delay_ms;
     config.shard_count = arguments.shards;
+    let to_files =
+        |path| CertificateFiles { chain_file: PathBuf::clone(path), key_file: path.clone() };
+    config.websocket.certificate = arguments.certificate.as_ref().map(to_files);
     config.save(&files.config_file).unwrap();
     let mut command = Command::new(std::env::current_exe().unwrap());
     RelayProcess(command.arg("--serve").arg(&files.config_file).spawn().unwrap())
@@ -39,6 +44,17 @@ pub fn read_cpu_seconds(relay: &RelayProcess) -> BTreeMap<String, f64> {
         }
     }
     seconds
+}
+
+/// Returns the CPU seconds of all handshakes so far, and the resident memory in KiB.
+pub fn measure_connection_usage(relays: &[RelayProcess]) -> [f64; 2] {
+    let read_memory = |relay: &RelayProcess| -> f64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", relay.0.id())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse().unwrap()
+    };
+    let seconds = relays.iter().map(|relay| read_cpu_seconds(relay)["handshake"]).sum();
+    [seconds, relays.iter().map(read_memory).sum()]
 }
 
 pub fn report_cpu_time(

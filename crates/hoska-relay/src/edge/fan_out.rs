@@ -44,6 +44,8 @@ pub(super) struct TopicState {
     next_announcement_tick: u64,
     broadcast_limit: RateLimit,
     audited_broadcast_limit: RateLimit,
+    /// Whether a Web Push subscription needs its events.
+    pub is_watched: bool,
     /// What leases state for the topic.
     pub control_fingerprint: Option<Fingerprint>,
 }
@@ -254,9 +256,10 @@ impl Shard {
         }
     }
 
-    fn remove_unused_topics(&mut self, mut topics: Vec<Topic>) {
-        let is_unused =
-            |state: &TopicState| state.recipients.is_empty() && state.auditors.is_empty();
+    pub(super) fn remove_unused_topics(&mut self, mut topics: Vec<Topic>) {
+        let is_unused = |state: &TopicState| {
+            state.recipients.is_empty() && state.auditors.is_empty() && !state.is_watched
+        };
         topics.retain(|topic| {
             self.topics.get(topic).is_some_and(is_unused) && self.topics.remove(topic).is_some()
         });
@@ -272,6 +275,9 @@ impl Shard {
                 self.unannounced_topics.push(envelope.topic());
             }
             state.unannounced_ids.push(envelope.id().to_short());
+        }
+        if state.is_watched {
+            super::push::report_event(&self.context, envelope);
         }
         let (has_wraps, is_urgent) =
             (envelope.key_seal().is_some(), envelope.header().class == Class::Urgent);

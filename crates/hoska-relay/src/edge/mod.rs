@@ -10,6 +10,7 @@ mod leases;
 mod outbox;
 mod output;
 mod page_queue;
+mod push;
 mod queries;
 mod quota;
 mod requests;
@@ -169,6 +170,7 @@ impl Endpoint for Shard {
                 self.send_checkpoint(&topic, connection, &ids, &versions, now);
             }
             ShardInput::Response(connection, frame) => self.send_response(connection, &frame, now),
+            ShardInput::WatchTopics { topics, is_watched } => self.watch_topics(topics, is_watched),
             ShardInput::Skipped(topics) => self.report_skipped_topics(&topics, now),
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 self.forward_publish_response(connection, &frame, released_cost, now);

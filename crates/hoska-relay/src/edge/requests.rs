@@ -174,6 +174,9 @@ impl Shard {
             (_, DeviceFrame::Echo(number)) => {
                 self.send_response(connection, &RelayFrame::Echo(number), now);
             }
+            (_, DeviceFrame::RegisterPush(subscription)) => {
+                self.register_push(connection, *subscription, now)
+            }
             (_, DeviceFrame::RequestLeases(request)) => {
                 self.request_leases(connection, request, now)
             }

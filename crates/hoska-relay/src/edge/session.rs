@@ -66,6 +66,7 @@ pub(super) struct RequestState {
     pub resubscribed_at: Time,
     /// Limits the subscriptions that `SetMode` changes, because its length does not.
     mode_changes: RateLimit,
+    pub push_registrations: RateLimit,
     /// That of the credential, once the connection is authorized.
     pub quota: SharedQuota,
     /// This connection's part of the quota's `publish_cost`.
@@ -99,6 +100,7 @@ impl Session {
             subscriptions: BTreeMap::new(),
             resubscribed_at: now,
             mode_changes: RateLimit::default(),
+            push_registrations: RateLimit::default(),
             quota: SharedQuota::default(),
             publish_cost: 0,
             query_cost: 0,

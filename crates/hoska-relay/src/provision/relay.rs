@@ -64,6 +64,7 @@ impl RelaySpec {
             shard_count: None,
             limits: Limits::default(),
             websocket: WebSocketConfig::default(),
+            push: None,
         })
     }
 

@@ -13,6 +13,7 @@ mod load_meter;
 mod mailbox;
 mod operator;
 mod pacer;
+mod push;
 mod read_queue;
 mod send_limit;
 mod stream;
@@ -153,6 +154,9 @@ pub async fn serve(
         instances: Arc::new(Instances::new()),
         watchdog,
     };
+    if let Some(push) = config.push {
+        tasks.spawn_on(connector.clone().start_push(push, &config.data_dir), &pool_handle);
+    }
     tasks.spawn(websocket.clone().reload_certificate());
     let acceptor = connector.clone().accept_connections(listeners, websocket, socket_limit);
     tasks.spawn_on(acceptor, &pool_handle);

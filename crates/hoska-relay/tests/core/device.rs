@@ -203,6 +203,7 @@ impl Device {
             | RelayFrame::Clock(_)
             | RelayFrame::SubscriptionLimit(_)
             | RelayFrame::Suspected(_)
+            | RelayFrame::PushRegistered(_)
             | RelayFrame::Echo(_) => {}
             RelayFrame::LeaseTerms(terms) => {
                 self.fingerprints.retain(|_, _| !terms.is_initial);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_net::tls;
+use hoska_net::websocket::{self, TunnelStream};
 use hoska_relay::ports::reserve_loopback_address;
 use hoska_relay::provision::{Operator, RelaySpec};
 use hoska_relay::{RelayConfig, ServeError, admin};
@@ -72,15 +73,18 @@ pub async fn wait_until_ready(operator: &Operator) {
 }
 
 pub struct Client {
-    pub stream: TlsStream<TcpStream>,
+    pub stream: TlsStream<TunnelStream>,
     input: BytesMut,
 }
 
 impl Client {
-    /// Connects and sends `Hello`.
+    /// Connects, to the WebSocket if `relay` has one, and sends `Hello`.
     pub async fn connect(network: &Network, relay: &RelayEntry) -> Self {
-        let socket = TcpStream::connect(&relay.address).await.unwrap();
-        socket.set_nodelay(true).unwrap();
+        let socket = match &relay.websocket_url {
+            Some(url) => websocket::connect(url).await.unwrap(),
+            None => TunnelStream::new(TcpStream::connect(&relay.address).await.unwrap()),
+        };
+        socket.socket.set_nodelay(true).unwrap();
         let connector =
             TlsConnector::from(tls::build_client_config(&network.credential.key, relay.id));
         let stream = connector.connect(tls::get_server_name(), socket).await.unwrap();

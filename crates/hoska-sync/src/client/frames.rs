@@ -42,6 +42,7 @@ impl Client {
                 self.handle_subscription_limit(connection, limit as usize, now)
             }
             (RelayFrame::Echo(number), _) => self.links.handle_echo(connection, number, now),
+            (RelayFrame::PushRegistered(result), _) => self.record_push_result(connection, result),
             (RelayFrame::LeaseTerms(terms), _) => {
                 self.leases.handle_terms(connection, terms, &self.subscriptions)
             }

@@ -8,6 +8,7 @@ mod gaps;
 mod gateway;
 mod leases;
 mod preconditions;
+mod push;
 mod requests;
 mod sealing;
 mod sessions;
@@ -22,6 +23,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::gateway::Gateway;
+pub(crate) use self::push::PushRegistration;
 use self::requests::RequestAccount;
 use self::sealing::Outage;
 use crate::arrivals::RefusedDownloads;
@@ -331,7 +333,10 @@ impl Client {
         let [edge, standby] = [self.links.edge(), self.links.standby()]
             .map(|connection| self.links.get(connection.filter(|_| is_connected)?));
         let backlog_remaining = self.reconciler.count_remaining_events();
+        let (push_relay_count, push_error) = push::summarize_results([edge, standby]);
         Connectivity {
+            push_relay_count,
+            push_error,
             edge: edge.map(|link| link.relay),
             standby: standby.map(|link| link.relay),
             round_trip_ms: edge.map(|link| link.round_trip.as_millis() as u64),

@@ -117,6 +117,9 @@ pub fn time_writes(timer: &Timer, fixture: &Fixture) -> Result {
         routes.send_request("POST /v1/import", lines.as_bytes())
     })?;
 
+    let [key, secret, scalar] = [87, 22, 43].map(|length| "A".repeat(length));
+    let subscription = json!({ "endpoint": "https://push.invalid/", "p256dh": key, "auth": secret, "signing_key": scalar });
+    routes.time("PUT /v1/push-subscription", subscription.to_string())?;
     routes.time("PUT /v1/power-mode", json!({ "is_low_power": false }).to_string())?;
     routes.time("POST /v1/groups/{group_id}/read", [])?;
     routes.time("POST /v1/groups/{group_id}/messages", json!(build_message()).to_string())?;

@@ -6,6 +6,7 @@ use ureq::http::Method;
 use super::Client;
 use crate::Error;
 use crate::api::messages::Receipts;
+use crate::api::push::NewPushSubscription;
 use crate::api::read_markers::ReadMarker;
 use crate::api::urgent::Dismissal;
 
@@ -49,6 +50,11 @@ impl Client {
     ) -> Result<UrgentMessages, Error> {
         let filter = group_id.map(|id| format!("&group_id={id}")).unwrap_or_default();
         self.0.get(&format!("/v1/urgent?limit={limit}{filter}"))
+    }
+
+    /// Asks the device's relays for Web Push. The connectivity has the result.
+    pub fn register_push(&self, subscription: &NewPushSubscription) -> Result<(), Error> {
+        self.0.send_json(Method::PUT, "/v1/push-subscription", subscription).map(drop)
     }
 
     /// Removes the urgent marks of these messages.

@@ -21,6 +21,7 @@ mod losses;
 mod malformed;
 mod membership;
 mod operator;
+mod push;
 mod relay_faults;
 mod request_limits;
 mod roster;

@@ -103,11 +103,17 @@ fn operator_sets_and_removes_a_url() {
     assert_eq!(urls, [None, Some("wss://b.invalid/Relay")]);
 }
 
-fn create_certificate(fixture: &Fixture, name: &str) -> CertificateFiles {
+pub fn create_certificate(fixture: &Fixture, name: &str) -> CertificateFiles {
     let [chain_file, key_file] = ["chain.pem", "key.pem"].map(|name| fixture.get_path(name));
     let mut command = Command::new("openssl");
     command.args("req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj".split(' '));
-    command.arg(format!("/CN={name}")).arg("-out").arg(&chain_file).arg("-keyout").arg(&key_file);
+    command.arg(format!("/CN={name}")).args(["-addext", "basicConstraints=CA:FALSE"]);
+    command
+        .args(["-addext", "subjectAltName=IP:127.0.0.1"])
+        .arg("-out")
+        .arg(&chain_file)
+        .arg("-keyout")
+        .arg(&key_file);
     assert!(command.output().unwrap().status.success());
     CertificateFiles { chain_file, key_file }
 }

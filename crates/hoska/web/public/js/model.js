@@ -179,6 +179,8 @@
  * @property {string | null} lan_address
  * @property {number} lan_peer_count
  * @property {boolean} is_credential_refused
+ * @property {number} push_relay_count
+ * @property {string | null} push_error
  * @property {string | null} last_error
  */
 
