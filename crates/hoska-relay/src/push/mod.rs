@@ -1,4 +1,4 @@
-//! Wakes closed apps with a Web Push that has no content. `docs/relays.md` has the rules.
+//! Wakes closed apps with a Web Push that has no content. `docs/websockets-and-push.md` has the rules.
 //!
 //! A device registers at its edge and its standby, and an open app registers again after each event
 //! that it gets. An event that no registration follows therefore needs a push, whether the app is

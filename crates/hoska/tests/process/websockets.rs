@@ -191,7 +191,7 @@ fn device_reaches_relays_behind_nginx() {
     let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|name| format!("{name}_temp_path {name};"))
         .concat();
-    // The four `proxy_` directives are those of docs/operations.md.
+    // The `proxy_` directives are those of docs/websockets-and-push.md.
     let text = format!(
         "daemon off; master_process off; pid nginx.pid; events {{}}
         http {{ access_log off; {temporary_paths} server {{
@@ -201,6 +201,7 @@ fn device_reaches_relays_behind_nginx() {
             proxy_set_header Upgrade $http_upgrade;
             proxy_set_header Connection upgrade;
             proxy_set_header X-Forwarded-For $remote_addr;
+            proxy_read_timeout 5m;
             {locations}
         }} }}"
     );
