@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+from check.browser import run_with_browsers
 from check.client import wait_until
 from check.faults import DeviceFaultInjector
 from check.host import Host
@@ -24,21 +25,23 @@ def build_parser() -> argparse.ArgumentParser:
         return command
 
     local = add_command("local", "run relays, devices, faults and the checker on this machine")
+    browser = add_command("browser", "like local, with four devices in browsers and their faults")
     create = add_command("create", "create the users, devices and groups")
     load = add_command("load", "run the workload on the devices of one host")
     audit = add_command("audit", "read everything with the witness, if it is on this host")
     settle = add_command("settle", "let the devices of one host converge, and take snapshots")
     verify = add_command("verify", "check records against every rule")
-    for command in (local, create, load, audit, settle):
+    for command in (local, browser, create, load, audit, settle):
         command.add_argument("--hoska", type=Path, required=True, help="the binary")
-    for command in (local, create, load):
+    for command in (local, browser, create, load):
         command.add_argument("--seed", type=int, default=1)
-    for command in (local, load):
+    for command in (local, browser, load):
         command.add_argument("--send-interval", type=float, default=0.2, help="seconds, per device")
     for command in (load, audit, settle):
         command.add_argument("--host", type=int, required=True, help="the index of this host")
         command.add_argument("--record", type=Path, required=True, help="the file to append to")
     local.add_argument("--rounds", type=int, default=1, help="how often to inject each fault")
+    browser.add_argument("--app", type=Path, required=True, help="the result of hoska-app write")
     create.add_argument("--network", type=Path, required=True, help="the network file")
     create.add_argument("--host-count", type=int, required=True)
     load.add_argument("--duration", type=float, required=True, help="seconds")
@@ -66,6 +69,9 @@ def main() -> int:
     if options.command == "local":
         arguments = (options.rounds, options.send_interval, options.seed)
         return 0 if run_locally(options.hoska, options.directory, *arguments) else 1
+    if options.command == "browser":
+        arguments = (options.app, options.send_interval, options.seed)
+        return 0 if run_with_browsers(options.hoska, options.directory, *arguments) else 1
     if options.command == "create":
         create_population(
             options.hoska, options.network, options.directory, options.host_count, options.seed

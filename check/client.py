@@ -16,6 +16,8 @@ REQUEST_TIMEOUT_S = 60
 START_TIMEOUT_S = 60
 PAGE_LIMIT = 1000
 
+ProcessType = type["subprocess.Popen[bytes]"]
+
 
 class UnreachableError(Exception):
     """The device did not answer, so the request may or may not have taken effect."""
@@ -126,7 +128,10 @@ class Client:
 
 
 def start_device(
-    binary: Path, data_directory: Path, *options: str
+    binary: Path,
+    data_directory: Path,
+    *options: str,
+    process_type: ProcessType = subprocess.Popen,
 ) -> tuple["subprocess.Popen[bytes]", Client]:
     """Run `hoska device`, with its log beside `data_directory`, and wait for its API."""
     api_file = data_directory / "api.json"
@@ -134,7 +139,7 @@ def start_device(
     command = [str(binary), "device", "--data-dir", str(data_directory), *options]
     log_path = data_directory.with_suffix(".log")
     with log_path.open("ab") as log:
-        process = subprocess.Popen(command, stdout=log, stderr=log)
+        process = process_type(command, stdout=log, stderr=log)
     wait_until(lambda: api_file.exists() or process.poll() is not None, START_TIMEOUT_S)
     if not api_file.exists():
         process.kill()
@@ -143,9 +148,14 @@ def start_device(
 
 
 @contextmanager
-def run_device(binary: Path, data_directory: Path, *options: str) -> Iterator[Client]:
+def run_device(
+    binary: Path,
+    data_directory: Path,
+    *options: str,
+    process_type: ProcessType = subprocess.Popen,
+) -> Iterator[Client]:
     """Run `hoska device` for the duration of the context, and end it with SIGKILL."""
-    process, client = start_device(binary, data_directory, *options)
+    process, client = start_device(binary, data_directory, *options, process_type=process_type)
     try:
         yield client
     finally:

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from check.population import Role
@@ -14,13 +14,17 @@ FAULT_DURATION_S = 3
 
 @contextmanager
 def record_fault(
-    writer: RecordWriter, description: str, relay_count: int | None = None, **fields: object
+    writer: RecordWriter,
+    description: str,
+    relay_count: int | None = None,
+    hosts: Sequence[int] = (0,),
+    **fields: object,
 ) -> Iterator[None]:
-    """`relay_count` is the number of relays that host 0 still reaches, if it is less than two."""
+    """`relay_count` is the number of relays that `hosts` still reach, if it is less than two."""
     time.sleep(FAULT_DURATION_S)
     start = time.time()
     yield
-    sides = [] if relay_count is None else [{"hosts": [0], "relay_count": relay_count}]
+    sides = [] if relay_count is None else [{"hosts": list(hosts), "relay_count": relay_count}]
     writer.append(
         "fault", time=start, end=time.time(), description=description, sides=sides, **fields
     )

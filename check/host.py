@@ -8,7 +8,7 @@ from pathlib import Path
 
 from check.admission import AdmissionProbe
 from check.client import wait_until
-from check.population import load_population
+from check.population import Device, load_population
 from check.record import RecordWriter, read_records
 from check.recorder import DeviceRecorder
 from check.workload import Workload
@@ -26,6 +26,9 @@ class Host:
         self._population = load_population(directory)
         self._devices = [device for device in self._population.devices if device.host == index]
         self.writer = RecordWriter(record_path)
+
+    def _create_recorder(self, device: Device) -> DeviceRecorder:
+        return DeviceRecorder(self._binary, self._directory, device, self.writer)
 
     def _restore_recorders(self, recorders: dict[str, DeviceRecorder]) -> None:
         """Continue from the record, which a power loss may have ended at any line."""
@@ -57,7 +60,7 @@ class Host:
     @contextmanager
     def _run_devices(self, is_witness: bool) -> Iterator[list[DeviceRecorder]]:
         recorders = {
-            device.name: DeviceRecorder(self._binary, self._directory, device, self.writer)
+            device.name: self._create_recorder(device)
             for device in self._devices
             if (device.role == "witness") == is_witness
         }

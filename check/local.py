@@ -71,8 +71,7 @@ class FaultInjector:
         self._generator = random.Random(seed)
 
     def inject_each_fault(self) -> None:
-        with record_fault(self._writer, "pause a relay", faulty_relay_count=1):
-            self._pause_relays(1)
+        self.inject_relay_pause()
         self._device_injector.kill_devices()
         with record_fault(self._writer, "wipe a relay", faulty_relay_count=1):
             self._wipe_relay()
@@ -92,11 +91,19 @@ class FaultInjector:
         self._device_injector.wipe_device()
         with record_fault(self._writer, "roll back a relay", faulty_relay_count=1):
             self._roll_back_relay()
+        self.inject_full_relays([0])
+
+    def inject_relay_pause(self) -> None:
+        with record_fault(self._writer, "pause a relay", faulty_relay_count=1):
+            self._pause_relays(1)
+
+    def inject_full_relays(self, hosts: list[int]) -> None:
         with record_fault(
             self._writer,
             "fill all relays",
             relay_count=0,
             faulty_relay_count=RELAY_COUNT,
+            hosts=hosts,
             is_full=True,
         ):
             self._fill_relays()
@@ -144,6 +151,17 @@ class FaultInjector:
         relay.start_process()
 
 
+def finish_run(host: Host, relays: list[Relay]) -> None:
+    # A saved event has two copies, so the witness must do without any one relay.
+    for relay in relays:
+        relay.kill_process()
+    for relay in relays[1:]:
+        relay.start_process()
+    host.run_audit()
+    relays[0].start_process()
+    host.run_settlement()
+
+
 def run_locally(
     binary: Path, directory: Path, round_count: int, send_interval_s: float, seed: int
 ) -> bool:
@@ -158,12 +176,5 @@ def run_locally(
             for _ in range(round_count):
                 injector.inject_each_fault()
             time.sleep(FAULT_DURATION_S)
-        # A saved event has two copies, so the witness must do without any one relay.
-        for relay in relays:
-            relay.kill_process()
-        for relay in relays[1:]:
-            relay.start_process()
-        host.run_audit()
-        relays[0].start_process()
-        host.run_settlement()
+        finish_run(host, relays)
     return verify_records(device_directory, [record_path])

@@ -13,7 +13,14 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from check.client import Client, UnreachableError, run_command, run_device, start_device
+from check.client import (
+    Client,
+    ProcessType,
+    UnreachableError,
+    run_command,
+    run_device,
+    start_device,
+)
 from check.population import BACKUP_PASSPHRASE, EMPTY_BACKUP_SUFFIX, Device
 from check.record import Json, RecordWriter
 
@@ -46,6 +53,7 @@ class Backup:
 class DeviceRecorder:
     client: Client
     process: "subprocess.Popen[bytes]"
+    process_type: ProcessType = subprocess.Popen
 
     def __init__(self, binary: Path, directory: Path, device: Device, writer: RecordWriter) -> None:
         self.binary = binary
@@ -73,7 +81,9 @@ class DeviceRecorder:
 
     def start_process(self) -> None:
         self._record_recovery()
-        self.process, self.client = start_device(self.binary, self.data_directory)
+        self.process, self.client = start_device(
+            self.binary, self.data_directory, process_type=self.process_type
+        )
         self.record("up")
 
     def _record_recovery(self) -> None:
@@ -84,7 +94,9 @@ class DeviceRecorder:
         directory = self.data_directory.with_suffix(".copy")
         shutil.rmtree(directory, ignore_errors=True)
         shutil.copytree(self.data_directory, directory)
-        with run_device(self.binary, directory, "--offline") as client:
+        with run_device(
+            self.binary, directory, "--offline", process_type=self.process_type
+        ) as client:
             feed = client.list_feed(after=max(0, self.sequence - RECOVERY_ENTRY_COUNT))
             operation_ids = set(self.recent_operation_ids)
             self.record(

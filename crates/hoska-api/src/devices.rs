@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::extract::{JsonBody, Limit, Path};
-use crate::Error;
+use crate::{Error, ErrorCode};
 
 /// The devices of a user.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -147,7 +147,7 @@ async fn reset_devices(
 async fn run_detached(
     exclusion: impl Future<Output = Result<(), hoska_device::Error>> + Send + 'static,
 ) -> Result<NoContent, Error> {
-    executor::spawn(exclusion).await??;
+    executor::spawn(exclusion).await.map_err(|error| Error::new(ErrorCode::Internal, error))??;
     Ok(NoContent)
 }
 

@@ -33,7 +33,7 @@ pub(super) struct Query<T>(pub T);
 
 /// A JSON request body of at most `MAX_SIZE` bytes. An empty body reads as `{}`, and `Content-Type`
 /// is ignored: the token, not the media type, is what stops cross-site requests.
-pub(super) struct JsonBody<T, const MAX_SIZE: usize = MAX_BODY_SIZE>(pub T);
+pub struct JsonBody<T, const MAX_SIZE: usize = MAX_BODY_SIZE>(pub T);
 
 /// The query parameter that bounds a list.
 #[derive(Deserialize, IntoParams)]

@@ -37,7 +37,7 @@ use hoska_device::Device;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::error::{Error, ErrorBody, ErrorCode};
-pub use self::extract::{MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
+pub use self::extract::{JsonBody, MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
 pub use self::openapi::build_openapi_document;
 
 /// Routes together with their OpenAPI descriptions.

@@ -15,6 +15,7 @@ export default [
       ],
     },
   },
-  { files: ["public/**"], languageOptions: { globals: globals.browser } },
+  { files: ["app/**", "public/**"], languageOptions: { globals: globals.browser } },
+  { files: ["app/service-worker.js"], languageOptions: { globals: globals.serviceworker } },
   { files: ["tests/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
-use gloo_timers::future::TimeoutFuture;
 use send_wrapper::SendWrapper;
 use tokio::sync::oneshot;
 use wasm_bindgen::prelude::*;
@@ -22,27 +22,55 @@ thread_local! {
     static YIELDED_TASKS: RefCell<VecDeque<oneshot::Sender<()>>> = RefCell::default();
 }
 
+/// The result of [`spawn`].
+pub type Task<T> = oneshot::Receiver<T>;
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_name = setTimeout)]
+    fn set_timeout(handler: &Closure<dyn FnMut()>, delay_ms: u32) -> i32;
+
+    #[wasm_bindgen(js_name = clearTimeout)]
+    fn clear_timeout(id: i32);
+}
+
 /// The result of [`sleep_until`].
 pub struct Sleep {
     deadline: Instant,
-    timer: Option<SendWrapper<TimeoutFuture>>,
+    timer: Option<Timer>,
+}
+
+/// Unlike the future of `gloo-timers`, it does not wake its task when it is dropped. The writer
+/// replaces its timer in every iteration, and would never rest.
+struct Timer {
+    id: i32,
+    _handler: SendWrapper<Closure<dyn FnMut()>>,
+}
+
+impl Timer {
+    fn start(delay: Duration, waker: Waker) -> Self {
+        let handler = Closure::new(move || waker.wake_by_ref());
+        let delay_ms = delay.as_nanos().div_ceil(1_000_000).min(MAX_DELAY_MS) as u32;
+        Self { id: set_timeout(&handler, delay_ms), _handler: SendWrapper::new(handler) }
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        clear_timeout(self.id);
+    }
 }
 
 impl Future for Sleep {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        loop {
-            let delay = self.deadline.saturating_duration_since(Instant::now());
-            if delay.is_zero() {
-                return Poll::Ready(());
-            }
-            let delay_ms = delay.as_nanos().div_ceil(1_000_000).min(MAX_DELAY_MS) as u32;
-            let timer =
-                self.timer.get_or_insert_with(|| SendWrapper::new(TimeoutFuture::new(delay_ms)));
-            std::task::ready!(Pin::new(&mut **timer).poll(context));
-            self.timer = None;
+        let delay = self.deadline.saturating_duration_since(Instant::now());
+        if delay.is_zero() {
+            return Poll::Ready(());
         }
+        self.timer = Some(Timer::start(delay, context.waker().clone()));
+        Poll::Pending
     }
 }
 
@@ -52,12 +80,10 @@ pub fn sleep_until(deadline: Instant) -> Sleep {
 }
 
 /// Starts a task, which continues if the result is dropped.
-pub fn spawn<T: Send + 'static>(
-    future: impl Future<Output = T> + Send + 'static,
-) -> impl Future<Output = io::Result<T>> + Send {
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
     let (sender, receiver) = oneshot::channel();
     wasm_bindgen_futures::spawn_local(async { drop(sender.send(future.await)) });
-    async { receiver.await.map_err(io::Error::other) }
+    receiver
 }
 
 /// Runs `function` after the events that are queued. It delays every other task.

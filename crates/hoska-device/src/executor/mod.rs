@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use web_time::Instant;
 
-pub use self::system::{Sleep, run_blocking, sleep_until, spawn, yield_now};
+pub use self::system::{Sleep, Task, run_blocking, sleep_until, spawn, yield_now};
 
 /// Completes after `duration`.
 pub fn sleep(duration: Duration) -> Sleep {

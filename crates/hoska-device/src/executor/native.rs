@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Instant;
 
-pub use tokio::task::yield_now;
+pub use tokio::task::{JoinHandle as Task, yield_now};
 pub use tokio::time::Sleep;
 
 /// Completes at `deadline`, rounded up to a millisecond.
@@ -12,11 +12,8 @@ pub fn sleep_until(deadline: Instant) -> Sleep {
 }
 
 /// Starts a task, which continues if the result is dropped. The result fails if the task panics.
-pub fn spawn<T: Send + 'static>(
-    future: impl Future<Output = T> + Send + 'static,
-) -> impl Future<Output = io::Result<T>> + Send {
-    let task = tokio::spawn(future);
-    async { Ok(task.await?) }
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    tokio::spawn(future)
 }
 
 /// Runs `function` on another thread, where the system has threads. It fails if `function` panics.

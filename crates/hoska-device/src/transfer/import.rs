@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use hoska_wire::{Class, Envelope, Topic};
 use tokio::sync::Mutex;
-use tokio::task::JoinHandle;
 
 use super::completeness::{Completeness, MAX_EXPORT_COUNT, Verdict};
 use super::export::read_network_id;
@@ -14,6 +13,7 @@ use super::line::{LineError, MAX_LINE_LENGTH, decode_fields};
 use super::report::{Defect, ImportReport, InvalidLine};
 use super::writer_share::BatchImporter;
 use crate::Device;
+use crate::executor;
 use hoska_base::model::ImportCounts;
 use hoska_base::{Error, ErrorCategory};
 
@@ -32,7 +32,7 @@ pub struct Importer {
     device: Device,
     batch_importer: Arc<Mutex<BatchImporter>>,
     decoder: Decoder,
-    commit: Option<JoinHandle<Result<ImportCounts, Error>>>,
+    commit: Option<executor::Task<Result<ImportCounts, Error>>>,
     /// The messages in the batch of `commit`.
     pending_messages: Vec<Envelope>,
     /// The messages of the latest batches that a full store has refused, oldest first.
@@ -111,7 +111,7 @@ impl Importer {
             self.pending_messages = messages.cloned().collect();
             let commit =
                 async move { importer.lock().await.import_batch(batch, foreign_topics).await };
-            self.commit = Some(tokio::spawn(commit));
+            self.commit = Some(executor::spawn(commit));
         }
         Ok(())
     }

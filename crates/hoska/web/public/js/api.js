@@ -75,9 +75,15 @@ export const STORAGE_PATHS = {
 export class Api {
   #token;
 
-  /** @param {string} token */
-  constructor(token) {
+  #fetch;
+
+  /**
+   * @param {string} token
+   * @param {Fetch} fetchFromDevice
+   */
+  constructor(token, fetchFromDevice = (path, options) => fetch(path, options)) {
     this.#token = token;
+    this.#fetch = fetchFromDevice;
   }
 
   /** Returns a value that identifies this start of the device, and does not reveal the token. */
@@ -565,28 +571,52 @@ export class Api {
   /**
    * @param {string} method
    * @param {string} path
-   * @param {object} [body] A `Blob` is sent as it is, and any other value as JSON.
+   * @param {object} [body]
    * @param {{headers?: Record<string, string>, signal?: AbortSignal}} options
    */
-  async #request(method, path, body, { headers, signal } = {}) {
-    const response = await fetch(`/v1/${path}`, {
-      method,
-      signal,
-      headers: { Authorization: `Bearer ${this.#token}`, ...headers },
-      body: body instanceof Blob ? body : JSON.stringify(body),
-    }).catch(async () => {
-      if (body instanceof File && !(await isReadable(body))) {
-        const message = "The file cannot be read. It is a directory, or has changed or moved.";
-        throw new ApiError("invalid_argument", message);
-      }
-      throw createConnectionError(signal);
-    });
-    if (response.ok) return response;
-    // The HTTP library refuses an oversized request head with an empty body.
-    const message = "The request is too large for the device.";
-    const { error } = await response.json().catch(() => ({ error: { code: "internal", message } }));
-    throw new ApiError(error.code, error.message);
+  #request(method, path, body, { headers, signal } = {}) {
+    const options = { headers: { Authorization: `Bearer ${this.#token}`, ...headers }, signal };
+    return sendRequest(this.#fetch, method, `/v1/${path}`, body, options);
   }
+}
+
+/**
+ * @typedef {{method: string, headers: Record<string, string>, body?: string | Blob, signal?: AbortSignal}} FetchOptions
+ * @typedef {(path: string, options: FetchOptions) => Promise<Response>} Fetch
+ */
+
+/**
+ * Returns a successful response, and otherwise throws an `ApiError`.
+ * @param {Fetch} fetchFromDevice
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body] A `Blob` is sent as it is, and any other value as JSON.
+ * @param {{headers?: Record<string, string>, signal?: AbortSignal}} options
+ */
+export async function sendRequest(
+  fetchFromDevice,
+  method,
+  path,
+  body,
+  { headers = {}, signal } = {},
+) {
+  const response = await fetchFromDevice(path, {
+    method,
+    signal,
+    headers,
+    body: body instanceof Blob ? body : JSON.stringify(body),
+  }).catch(async () => {
+    if (body instanceof File && !(await isReadable(body))) {
+      const message = "The file cannot be read. It is a directory, or has changed or moved.";
+      throw new ApiError("invalid_argument", message);
+    }
+    throw createConnectionError(signal);
+  });
+  if (response.ok) return response;
+  // The HTTP library refuses an oversized request head with an empty body.
+  const message = "The request is too large for the device.";
+  const { error } = await response.json().catch(() => ({ error: { code: "internal", message } }));
+  throw new ApiError(error.code, error.message);
 }
 
 /** @param {AbortSignal | undefined} signal That of the request which got no whole response. */

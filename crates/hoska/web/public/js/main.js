@@ -1,10 +1,8 @@
 /** @file Takes the token from the link, and starts the client. */
 
 import { Api, redeemLinkCode } from "./api.js";
-import { hasProtectedDialog } from "./dialogs/dialog.js";
+import { startClient } from "./start.js";
 import { Store } from "./state/store.js";
-import { App } from "./views/app.js";
-import { showError } from "./views/toast.js";
 
 const TOKEN_KEY = "token";
 
@@ -32,7 +30,6 @@ if (firstLink) {
   await storeToken(firstLink);
   history.replaceState(null, "", "/");
 }
-addEventListener("unhandledrejection", (event) => showError(event.reason));
 
 const store = new Store(new Api(loadToken()));
 const { compositions } = store;
@@ -47,10 +44,4 @@ addEventListener("hashchange", async ({ oldURL }) => {
   isInputPreserved = !compositions.journal.hasFailed;
   location.reload();
 });
-addEventListener("beforeunload", (event) => {
-  const isInputAtRisk = !isInputPreserved && !compositions.journal.isTakenOver;
-  const hasUnconfirmedInput = compositions.listUnconfirmed().length > 0;
-  if ((isInputAtRisk && hasUnconfirmedInput) || hasProtectedDialog()) event.preventDefault();
-});
-new App(store, document.body);
-store.start();
+startClient(store, () => isInputPreserved);

@@ -72,3 +72,24 @@ export function launchWithExtension(screen) {
   const options = { ...buildChromiumOptions([flag]), ignoreDefaultArgs: ["--disable-extensions"] };
   return chromium.launchPersistentContext("", { ...options, ...screen });
 }
+
+/**
+ * Launches a browser whose storage is in `directory`.
+ * @param {string} directory
+ * @param {{flags: string[], preferences: Record<string, string | number | boolean>}} settings For Chromium and for Firefox.
+ * @param {import("playwright-core").BrowserContextOptions & {downloadsPath: string}} options
+ */
+export function launchWithProfile(directory, { flags, preferences }, options) {
+  if (!IS_FIREFOX) {
+    return chromium.launchPersistentContext(directory, {
+      ...buildChromiumOptions(flags),
+      ...options,
+    });
+  }
+  return firefox.launchPersistentContext(directory, {
+    channel: "moz-firefox",
+    executablePath: findExecutable(),
+    firefoxUserPrefs: { ...FIREFOX_PREFERENCES, ...preferences },
+    ...options,
+  });
+}

@@ -1,11 +1,12 @@
 /** @file The relays and the browser that a test file shares, and the devices and pages of a test. */
 
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, readdir } from "node:fs/promises";
+import { mkdtemp } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { IS_FIREFOX, launchBrowser } from "./browsers.js";
-import { Network, TIMEOUT_MS, waitUntil } from "./processes.js";
+import { saveDownload, watchPage } from "./pages.js";
+import { Network } from "./processes.js";
 
 /** @import {TestContext} from "node:test" */
 /** @import {BrowserContext, BrowserContextOptions, Locator, Page} from "playwright-core" */
@@ -108,38 +109,14 @@ export class Fixture {
   async openTab(device, context) {
     const page = await context.newPage();
     this.#pages.push(page);
-    page.setDefaultTimeout(TIMEOUT_MS);
-    page.on("pageerror", (error) => {
-      if (!error.message.includes("Hoska is not running")) this.#violations.push(`${error.stack}`);
-    });
-    page.on("console", (message) => {
-      // Chromium logs every response with an error status, which the client handles.
-      const isExpected = message.type() !== "error" || message.text().startsWith("Failed to load");
-      if (!isExpected) this.#violations.push(message.text());
-    });
-    page.on("request", (request) => {
-      const isLocal = new URL(request.url()).origin.startsWith("http://127.0.0.1:");
-      if (!isLocal) this.#violations.push(`request to ${request.url()}`);
-    });
+    watchPage(page, this.#violations);
     await page.goto(device.link);
     return page;
   }
 
-  /**
-   * Clicks `element` and returns the content of the file that the browser saves. Firefox reports no
-   * download event for a `blob:` URL, so this polls the directory.
-   * @param {Locator} element
-   */
-  async saveDownload(element) {
-    const directory = this.#shared.downloadsPath;
-    const previousNames = await readdir(directory);
-    await element.click();
-    return waitUntil("the file is saved", async () => {
-      const names = (await readdir(directory)).filter((name) => !previousNames.includes(name));
-      if (names.length !== 1 || /\.(crdownload|part)$/.test(names[0])) return null;
-      const content = await readFile(join(directory, names[0]));
-      return content.length > 0 ? content : null;
-    });
+  /** @param {Locator} element */
+  saveDownload(element) {
+    return saveDownload(element, this.#shared.downloadsPath);
   }
 
   async #stop() {

@@ -14,7 +14,7 @@ import { promisify } from "node:util";
 /** Only bounds a failing test. */
 export const TIMEOUT_MS = Number(process.env.HOSKA_TEST_TIMEOUT_MS ?? 60_000);
 
-const BINARY =
+export const BINARY =
   process.env.HOSKA_BINARY ??
   fileURLToPath(new URL("../../../../../target/debug/hoska", import.meta.url));
 
@@ -114,19 +114,22 @@ export class Device {
   async createBackup() {
     const [directory, passphrase] = [`${this.#directory}-backup`, "a passphrase for the test"];
     await this.call("POST", "backup", { directory, passphrase });
-    return async () => {
-      await this.stop();
-      await rm(this.#directory, { recursive: true });
-      const restore = promisify(execFile)(BINARY, [
-        "restore",
-        "--data-dir",
-        this.#directory,
-        directory,
-      ]);
-      restore.child.stdin?.end(passphrase);
-      await restore;
-      await this.restart({ isOffline: true });
-    };
+    return () => this.restoreBackup(directory, passphrase);
+  }
+
+  /**
+   * Replaces the store with a backup, and restarts offline.
+   * @param {string} directory
+   * @param {string} secret
+   */
+  async restoreBackup(directory, secret) {
+    await this.stop();
+    await rm(this.#directory, { recursive: true });
+    const commandArguments = ["restore", "--data-dir", this.#directory, directory];
+    const restore = promisify(execFile)(BINARY, commandArguments);
+    restore.child.stdin?.end(secret);
+    await restore;
+    await this.restart({ isOffline: true });
   }
 
   /** Restarts on a copy of the directory on a full tmpfs, in a private mount namespace. */
@@ -183,15 +186,25 @@ export class Device {
   /**
    * @param {string} method
    * @param {string} path
+   * @param {string | Blob} [body]
+   */
+  sendRequest(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    return fetch(this.url + path, { method, headers, body });
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
    * @param {object | string} [body]
    * @returns {Promise<any>} The parsed response if it is JSON, and otherwise its text.
    */
   async call(method, path, body) {
-    const response = await fetch(`${this.url}/v1/${path}`, {
+    const response = await this.sendRequest(
       method,
-      headers: { Authorization: `Bearer ${this.token}` },
-      body: typeof body === "string" || body instanceof Blob ? body : JSON.stringify(body),
-    });
+      `/v1/${path}`,
+      typeof body === "string" || body instanceof Blob ? body : JSON.stringify(body),
+    );
     const text = await response.text();
     if (!response.ok) throw new Error(`${method} ${path} failed: ${text}`);
     return response.headers.get("content-type") === "application/json" ? JSON.parse(text) : text;
@@ -311,14 +324,14 @@ export class Network {
   /** @type {Device[]} */
   #devices = [];
   directory = "";
-  #networkFile = "";
+  networkFile = "";
 
   async start() {
     this.directory = await mkdtemp(join(tmpdir(), "hoska-web-"));
     const directory = join(this.directory, "relays");
     const commandArguments = ["cluster", "up", "--data-dir", directory, "--relays", "3"];
     const manifest = await this.#cluster.start(commandArguments, join(directory, "cluster.json"));
-    this.#networkFile = manifest.network;
+    this.networkFile = manifest.network;
   }
 
   async stop() {
@@ -345,7 +358,7 @@ export class Network {
   }
 
   /** @param {string | null} name Null for a device that waits to be linked. */
-  async startDevice(name, { isOffline = false, networkFile = this.#networkFile } = {}) {
+  async startDevice(name, { isOffline = false, networkFile = this.networkFile } = {}) {
     const directory = join(this.directory, `device-${this.#devices.length}`);
     const device = new Device(directory);
     this.#devices.push(device);

@@ -3,6 +3,7 @@
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { abbreviateId, formatDate } from "../format.js";
 import { createIcon } from "../views/icons.js";
+import { createNotificationsButton } from "../views/notifications.js";
 import { PendingExclusions } from "../views/pending-exclusions.js";
 import { createQrCard } from "../views/qr-code.js";
 import {
@@ -72,6 +73,8 @@ export function openAccountDialog(store) {
       linkButton,
       createButton("Reset devices", () => openResetDialog(store), { icon: "key" }),
       createButton("Storage", () => openStorageDialog(store), { icon: "file" }),
+      createNotificationsButton(),
+      ...store.extraAccountButtons,
     ),
   );
   keepUpdated(dialog, store, async () => {

@@ -45,6 +45,16 @@ export class Store {
   changeListeners = new Set();
   /** @type {Set<(entries: Model.FeedEntry[]) => void>} */
   feedListeners = new Set();
+  /**
+   * What the installable app adds above the conversations.
+   * @type {HTMLElement[]}
+   */
+  extraBars = [];
+  /**
+   * What it adds to the account dialog.
+   * @type {HTMLElement[]}
+   */
+  extraAccountButtons = [];
 
   /** @type {Map<string, Group>} */
   #groups = new Map();

@@ -110,6 +110,7 @@ export class App {
     } else {
       this.#showScreen("conversations", () => [
         this.#urgentBar.element,
+        ...this.#store.extraBars,
         this.#membershipBar.element,
         this.#pendingExclusions.element,
         createBox("panes", this.#sidebar.element, this.#main),
@@ -167,7 +168,7 @@ function hasFiles({ dataTransfer }) {
  * @param {string} text
  * @param {Child[]} children
  */
-function createPanel(title, text, ...children) {
+export function createPanel(title, text, ...children) {
   return createBox(
     "panel",
     createElement("img", { src: "icon.svg", alt: "", width: 56, height: 56 }),

@@ -1,0 +1,283 @@
+//! Starts the origin's device, and has the `/app` routes, which replace `hoska init`, `hoska backup`,
+//! `hoska restore` and `hoska set-network`.
+
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, NoContent, Response};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
+use hoska_api::{Error, ErrorCode, JsonBody};
+use hoska_device::driver::{FileSystem, OpenMode, Platform};
+use hoska_device::setup::{NewDevice, SetupMode};
+use hoska_device::text::is_blank;
+use hoska_device::{
+    BACKUP_FILE_NAME, BackupReader, Device, DeviceOptions, Engine, Environment, StagedStore,
+};
+use hoska_wire::Network;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::{Mutex, watch};
+use tower_service::Service;
+
+use crate::logging::report_device_failure;
+use crate::platform::BrowserPlatform;
+use crate::storage::PoolFileSystem;
+use crate::websocket::WebSocketConnector;
+
+const DATA_DIRECTORY: &str = "device";
+/// Has the uploaded backup until it is restored.
+const BACKUP_DIRECTORY: &str = "backup";
+
+/// The device, or the lack of one.
+#[derive(Clone)]
+pub struct Host {
+    running: watch::Sender<Option<RunningDevice>>,
+    /// Locked by each route that creates or reopens the store.
+    staged: Arc<Mutex<Option<NewDevice>>>,
+}
+
+struct RunningDevice {
+    device: Device,
+    router: Router,
+    /// While this exists, a stop of the device is a failure.
+    _supervision: Arc<()>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "mode", rename_all = "snake_case")]
+enum SetupRequest {
+    NewUser {
+        network: String,
+        name: String,
+    },
+    Link {
+        network: String,
+    },
+    Recovery {
+        network: String,
+        name: String,
+        recovery_key: String,
+        previous_contact: Option<String>,
+    },
+}
+
+#[derive(Deserialize)]
+struct StageRequest {
+    #[serde(flatten)]
+    setup: SetupRequest,
+    device_name: String,
+}
+
+#[derive(Deserialize)]
+struct CommitRequest {
+    /// Another tab may have staged another device, with another recovery key.
+    device_id: hoska_device::model::DeviceId,
+}
+
+#[derive(Deserialize)]
+struct SecretRequest {
+    /// A passphrase or a recovery key.
+    secret: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct NetworkRequest {
+    network: String,
+}
+
+impl Host {
+    /// Starts the device if the storage has one.
+    pub fn start() -> Result<Self, Error> {
+        let host = Self { running: watch::Sender::default(), staged: Arc::default() };
+        PoolFileSystem.remove_directory(Path::new(BACKUP_DIRECTORY))?;
+        match open_engine() {
+            Err(hoska_device::Error::StoreMissing(_)) => {}
+            engine => host.start_device(engine?)?,
+        }
+        Ok(host)
+    }
+
+    pub async fn handle_request(&self, request: Request) -> Response {
+        let mut router = match &*self.running.borrow() {
+            _ if request.uri().path().starts_with("/app/") => self.build_router(),
+            Some(running) => running.router.clone(),
+            None => return create_missing_device_error().into_response(),
+        };
+        let Ok(response) = router.call(request).await;
+        response
+    }
+
+    fn build_router(&self) -> Router {
+        Router::new()
+            .route("/app/device", get(get_device_state).put(commit_device))
+            .route("/app/staged-device", put(stage_device))
+            .route("/app/backup", post(create_backup).put(upload_backup))
+            .route("/app/restore", post(restore_backup))
+            .route("/app/network", put(set_network))
+            .fallback(hoska_api::reject_path)
+            .with_state(self.clone())
+    }
+
+    fn start_device(&self, engine: Engine) -> Result<(), Error> {
+        let device = Device::start(engine, create_options())?;
+        let routes = hoska_api::build_routes().fallback(hoska_api::reject_path);
+        let (router, supervision) = (routes.with_state(device.clone()), Arc::new(()));
+        let (supervised_device, weak_supervision) = (device.clone(), Arc::downgrade(&supervision));
+        self.running.send_replace(Some(RunningDevice {
+            device,
+            router,
+            _supervision: supervision,
+        }));
+        wasm_bindgen_futures::spawn_local(async move {
+            supervised_device.wait_for_stop().await;
+            if weak_supervision.strong_count() > 0 {
+                report_device_failure("a commit has failed");
+            }
+        });
+        Ok(())
+    }
+
+    fn start_new_device(&self) -> Result<NoContent, Error> {
+        let result =
+            open_engine().map_err(Error::from).and_then(|engine| self.start_device(engine));
+        result.inspect_err(|error| report_device_failure(&error.message)).map(|()| NoContent)
+    }
+
+    fn get_device(&self) -> Result<Device, Error> {
+        let device = self.running.borrow().as_ref().map(|running| running.device.clone());
+        device.ok_or_else(create_missing_device_error)
+    }
+}
+
+fn create_missing_device_error() -> Error {
+    Error::new(ErrorCode::Unavailable, "this browser has no device yet")
+}
+
+fn create_options() -> DeviceOptions {
+    DeviceOptions::new(Arc::new(WebSocketConnector))
+}
+
+fn create_environment() -> Environment {
+    Environment::new(Arc::new(BrowserPlatform), rand::make_rng())
+}
+
+fn open_engine() -> Result<Engine, hoska_device::Error> {
+    Engine::open(Path::new(DATA_DIRECTORY), create_environment())
+}
+
+fn parse_network(json: &str) -> Result<Network, Error> {
+    let network = Network::from_json(json.trim_start_matches('\u{feff}').as_bytes());
+    network.map_err(|error| Error::invalid_argument(error).add_context("invalid network file"))
+}
+
+fn check_name(name: String) -> Result<String, Error> {
+    if is_blank(&name) { Err(Error::invalid_argument("name must not be blank")) } else { Ok(name) }
+}
+
+async fn get_device_state(State(host): State<Host>) -> Json<Value> {
+    let _staged = host.staged.lock().await;
+    Json(json!({ "exists": host.get_device().is_ok() }))
+}
+
+/// Creates a device that counts only after [`commit_device`], and returns a new user's recovery key.
+async fn stage_device(
+    State(host): State<Host>,
+    JsonBody(request): JsonBody<StageRequest>,
+) -> Result<Json<Value>, Error> {
+    let mode = match request.setup {
+        SetupRequest::NewUser { network, name } => {
+            SetupMode::NewUser { network: parse_network(&network)?, name: check_name(name)? }
+        }
+        SetupRequest::Link { network } => {
+            SetupMode::Link { network: parse_network(&network)?, user_id: None }
+        }
+        SetupRequest::Recovery { network, name, recovery_key, previous_contact } => {
+            let (network, name) = (parse_network(&network)?, check_name(name)?);
+            SetupMode::Recovery { network, name, recovery_key, previous_contact }
+        }
+    };
+    let mut staged = host.staged.lock().await;
+    *staged = None;
+    let platform: Arc<dyn Platform> = Arc::new(BrowserPlatform);
+    let store = StagedStore::create_on_platform(&platform, Path::new(DATA_DIRECTORY))?;
+    let name = Some(&*request.device_name);
+    let device = NewDevice::stage(store, mode, name, platform, create_options()).await?;
+    let NewDevice { identity, recovery_key, .. } = staged.insert(device);
+    Ok(Json(json!({ "device_id": identity.device_id, "recovery_key": recovery_key })))
+}
+
+async fn commit_device(
+    State(host): State<Host>,
+    JsonBody(CommitRequest { device_id }): JsonBody<CommitRequest>,
+) -> Result<NoContent, Error> {
+    let mut staged = host.staged.lock().await;
+    let Some(device) = staged.take_if(|device| device.identity.device_id == device_id) else {
+        let message = "the setup was interrupted, and its recovery key is void; start again";
+        return Err(Error::new(ErrorCode::Conflict, message));
+    };
+    device.commit()?;
+    host.start_new_device()
+}
+
+/// Streams a backup that is encrypted to the passphrase, or else to the recovery key.
+async fn create_backup(
+    State(host): State<Host>,
+    JsonBody(SecretRequest { secret }): JsonBody<SecretRequest>,
+) -> Result<Body, Error> {
+    let reader = BackupReader::start(host.get_device()?, secret).await?;
+    Ok(Body::from_stream(stream::try_unfold(reader, async |mut reader| {
+        reader.read_chunk().await.map(|chunk| Some((chunk?, reader)))
+    })))
+}
+
+async fn upload_backup(State(host): State<Host>, body: Body) -> Result<NoContent, Error> {
+    let _staged = host.staged.lock().await;
+    let path = Path::new(BACKUP_DIRECTORY).join(BACKUP_FILE_NAME);
+    let mut file = PoolFileSystem.open_file(&path, OpenMode::Create)?;
+    file.set_length(0)?;
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.next().await {
+        file.write_all(&chunk.map_err(Error::invalid_argument)?)?;
+    }
+    Ok(NoContent)
+}
+
+/// Creates the device from the uploaded backup.
+async fn restore_backup(
+    State(host): State<Host>,
+    JsonBody(SecretRequest { secret }): JsonBody<SecretRequest>,
+) -> Result<NoContent, Error> {
+    let mut staged = host.staged.lock().await;
+    *staged = None;
+    let [backup, directory] = [BACKUP_DIRECTORY, DATA_DIRECTORY].map(Path::new);
+    let read_secret = |_| Ok(secret.unwrap_or_default());
+    let result =
+        Engine::restore_backup_in_environment(backup, directory, read_secret, create_environment());
+    PoolFileSystem.remove_directory(backup)?;
+    result?;
+    host.start_new_device()
+}
+
+/// Restarts the device with another credential and directory.
+async fn set_network(
+    State(host): State<Host>,
+    JsonBody(NetworkRequest { network }): JsonBody<NetworkRequest>,
+) -> Result<NoContent, Error> {
+    let network = parse_network(&network)?;
+    let _staged = host.staged.lock().await;
+    let device = host.get_device()?;
+    host.running.send_replace(None);
+    device.shutdown().await;
+    let restart = || {
+        let mut engine = open_engine()?;
+        let result = engine.set_network(network);
+        host.start_device(engine).map(|()| result)
+    };
+    restart().inspect_err(|error| report_device_failure(&error.message))??;
+    Ok(NoContent)
+}

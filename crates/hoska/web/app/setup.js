@@ -1,0 +1,128 @@
+/** @file The first run: creates, links, recovers or restores the device. */
+
+import { openFormDialog } from "../public/js/dialogs/dialog.js";
+import { createBox, createElement } from "../public/js/dom.js";
+import { createPanel } from "../public/js/views/app.js";
+import {
+  createButton,
+  createCheckboxRow,
+  createCopyButton,
+  createField,
+} from "../public/js/views/widgets.js";
+import { createFileField, createNetworkField, createSecretInput } from "./fields.js";
+
+/** @import {AppApi} from "./app-api.js" */
+
+/** Another tab may complete the setup. */
+const POLL_INTERVAL_MS = 1000;
+
+/**
+ * Resolves once the device exists.
+ * @param {AppApi} api
+ */
+export async function runSetup(api) {
+  const { promise, resolve } = Promise.withResolvers();
+  const checkDevice = async () => (await api.hasDevice().catch(() => false)) && resolve(null);
+  /** @type {[string, (api: AppApi) => HTMLDialogElement][]} */
+  const choices = [
+    ["I am new to Hoska", openNewUserDialog],
+    ["Link to my other device", openLinkDialog],
+    ["Recover with my recovery key", openRecoveryDialog],
+    ["Restore a backup", openRestoreDialog],
+  ];
+  const buttons = choices.map(([label, open]) => createButton(label, () => void open(api)));
+  buttons[0].classList.add("is-primary");
+  const text = "This browser becomes one of your devices, with its own keys.";
+  const panel = createPanel("Set up Hoska", text, createBox("setup-choices", ...buttons));
+  document.body.replaceChildren(panel);
+  const timer = setInterval(checkDevice, POLL_INTERVAL_MS);
+  document.body.addEventListener("close", checkDevice, { capture: true });
+  await promise;
+  clearInterval(timer);
+  document.body.removeEventListener("close", checkDevice, { capture: true });
+}
+
+/**
+ * Stages a device, and commits it once the user has its recovery key, if it has one.
+ * @param {AppApi} api
+ * @param {Parameters<AppApi["stageDevice"]>[0]} fields
+ */
+async function createDevice(api, fields) {
+  const device_name = matchMedia("(pointer: coarse)").matches ? "Phone" : "Browser";
+  const { device_id, recovery_key } = await api.stageDevice({ ...fields, device_name });
+  const submit = () => api.commitDevice(device_id);
+  if (recovery_key === null) return submit();
+  const text =
+    "Write it down and keep it secret. It is the only way back in if you lose all your devices. " +
+    "It is not stored, and is shown only now.";
+  const checkbox = createElement("input", { type: "checkbox", required: true });
+  openFormDialog(
+    { title: "Your recovery key", submitLabel: "Finish", submit },
+    createElement("p", {}, text),
+    createElement("code", { className: "recovery-key" }, recovery_key),
+    createBox("actions is-leading", createCopyButton("Copy", recovery_key)),
+    createCheckboxRow("I have written it down", "", checkbox),
+  ).setAttribute("closedby", "none");
+}
+
+function createNameInput() {
+  return createElement("input", { required: true, autocomplete: "name" });
+}
+
+/** @param {AppApi} api */
+function openNewUserDialog(api) {
+  const [network, name] = [createNetworkField(), createNameInput()];
+  const submit = async () =>
+    createDevice(api, { mode: "new_user", network: await network.readText(), name: name.value });
+  return openFormDialog(
+    { title: "New user", submitLabel: "Continue", submit },
+    createField("Your name", name),
+    network.element,
+  );
+}
+
+/** @param {AppApi} api */
+function openLinkDialog(api) {
+  const network = createNetworkField();
+  const submit = async () => createDevice(api, { mode: "link", network: await network.readText() });
+  return openFormDialog(
+    { title: "Link this device", submitLabel: "Continue", submit },
+    createElement("p", {}, "The next screen has a code, which you scan with your other device."),
+    network.element,
+  );
+}
+
+/** @param {AppApi} api */
+function openRecoveryDialog(api) {
+  const [network, name, key] = [createNetworkField(), createNameInput(), createSecretInput(true)];
+  const contact = createElement("textarea", { className: "code-input" });
+  const submit = async () =>
+    createDevice(api, {
+      mode: "recovery",
+      network: await network.readText(),
+      name: name.value,
+      recovery_key: key.value,
+      previous_contact: contact.value.trim() || undefined,
+    });
+  return openFormDialog(
+    { title: "Recover", submitLabel: "Recover", submit },
+    createElement("p", {}, "Afterwards, revoke the lost devices under Account."),
+    createField("Your name", name),
+    createField("Recovery key", key),
+    network.element,
+    createField("Your newest contact, if somebody has it (optional)", contact),
+  );
+}
+
+/** @param {AppApi} api */
+function openRestoreDialog(api) {
+  const [file, secret] = [createFileField("Backup file"), createSecretInput(true)];
+  const submit = () => api.restoreBackup(file.getFile(), secret.value);
+  const text = "The backup becomes this device. Do not use the device that made it again.";
+  return openFormDialog(
+    { title: "Restore a backup", submitLabel: "Restore", submit },
+    createElement("p", {}, text),
+    file.element,
+    createField("Its passphrase, or else your recovery key", secret),
+  );
+}

@@ -1,0 +1,165 @@
+/** @file The ways in which a browser becomes a device, and in which data enters and leaves it. */
+
+import assert from "node:assert/strict";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import {
+  chooseFile,
+  clickButton,
+  findRow,
+  openConversation,
+  scanQrCode,
+  sendText,
+} from "../support/actions.js";
+import { IS_FIREFOX } from "../support/browsers.js";
+import { waitUntil } from "../support/processes.js";
+import { testApp, waitForTexts } from "./support/fixture.js";
+
+/** @import {Phone} from "./support/phone.js" */
+
+/** @param {Phone} phone */
+async function hasDevice(phone) {
+  return (await (await phone.sendRequest("GET", "/app/device")).json()).exists;
+}
+
+/** @param {Phone} phone */
+function openAccount({ page }) {
+  return page.getByRole("button", { name: "Account and devices" }).click();
+}
+
+testApp("creates no keys until the storage is persistent", async (fixture) => {
+  const phone = await fixture.startPhone(null, { isPersistent: false });
+  await clickButton(phone.page, "Install and continue");
+  await phone.page.getByText("has not granted permanent storage").waitFor();
+  assert.equal(await phone.page.getByText("Set up Hoska").count(), 0);
+  if (IS_FIREFOX) return;
+
+  const session = await phone.page.context().newCDPSession(phone.page);
+  assert.deepEqual((await session.send("Page.getInstallabilityErrors")).installabilityErrors, []);
+  await session.send("Browser.grantPermissions", { permissions: ["durableStorage"] });
+  await clickButton(phone.page, "Install and continue");
+  await phone.createUser("Amina", fixture.network.networkFile);
+  await session.send("Browser.resetPermissions");
+  await phone.page.getByText("The browser may delete this device").waitFor();
+});
+
+testApp("a setup counts only once the user has the recovery key", async (fixture) => {
+  const phone = await fixture.startPhone(null);
+  const path = join(await fixture.createDirectory(), "network.json");
+  await writeFile(path, "{}");
+  await phone.submitSetup("I am new to Hoska", { "Your name": "Amina", "Network file": { path } });
+  await phone.page.getByText("invalid network file").waitFor();
+  await clickButton(phone.page, "Cancel");
+
+  await phone.submitSetup("I am new to Hoska", { "Your name": "Amina", ...fixture.networkField });
+  const voidKey = await phone.page.locator(".recovery-key").innerText();
+  await phone.stop("SIGKILL");
+  await phone.start();
+  await phone.page.getByText("Set up Hoska").waitFor();
+  assert.equal(await hasDevice(phone), false);
+  await phone.createUser("Amina", fixture.network.networkFile);
+  assert.notEqual(phone.recoveryKey, voidKey);
+});
+
+testApp("a phone links another by its QR code, and a third recovers", async (fixture) => {
+  const [{ phone, laptop, groupId }, sibling, successor] = await Promise.all([
+    fixture.startGroup(),
+    fixture.startPhone(null),
+    fixture.startPhone(null),
+  ]);
+  await sibling.submitSetup("Link to my other device", fixture.networkField);
+  await phone.page.goBack();
+  await openAccount(phone);
+  await clickButton(phone.page, "Link a device");
+  await scanQrCode(sibling.page, phone.page);
+  await clickButton(phone.page, "Link");
+  await openConversation(sibling.page, "Water");
+  await sendText(sibling.page, "linked");
+  await waitForTexts(laptop, groupId, ["linked"]);
+
+  const { user_id } = await phone.getIdentity();
+  await Promise.all([phone.stop(), sibling.stop()]);
+  const fields = { "Your name": "Amina", "Recovery key": phone.recoveryKey };
+  await successor.submitSetup("Recover with my recovery key", {
+    ...fields,
+    ...fixture.networkField,
+  });
+  await openConversation(successor.page, "Water");
+  await sendText(successor.page, "recovered");
+  await waitForTexts(laptop, groupId, ["linked", "recovered"]);
+  const authors = (await laptop.listMessages(groupId)).map((it) => it.author_user_id);
+  assert.deepEqual(authors, [user_id, user_id]);
+});
+
+testApp("a backup restores in another browser and on the command line", async (fixture) => {
+  const [{ phone, laptop, groupId }, successor] = await Promise.all([
+    fixture.startGroup(),
+    fixture.startPhone(null),
+  ]);
+  await laptop.sendTexts(groupId, ["old"]);
+  await findRow(phone.page, "old").waitFor();
+  await phone.page.goBack();
+  await openAccount(phone);
+  await clickButton(phone.page, "Back up");
+  const backup = await phone.saveDownload(phone.page.getByText("Save the backup"));
+  const { device_id } = await phone.getIdentity();
+  await phone.stop();
+  const directory = join(await fixture.createDirectory(), "backup");
+  const path = join(directory, "device.db.age");
+  await mkdir(directory);
+
+  await writeFile(path, backup.subarray(0, -100));
+  const fields = { "Backup file": { path }, "Its passphrase": phone.recoveryKey };
+  await successor.submitSetup("Restore a backup", fields);
+  await successor.page.getByText("truncated or damaged").waitFor();
+  await clickButton(successor.page, "Cancel");
+  await writeFile(path, backup);
+  await successor.submitSetup("Restore a backup", fields);
+  await openConversation(successor.page, "Water");
+  await findRow(successor.page, "old").waitFor();
+  await sendText(successor.page, "new");
+  await waitForTexts(laptop, groupId, ["old", "new"]);
+  assert.equal((await successor.getIdentity()).device_id, device_id);
+
+  const native = await fixture.network.startDevice("Unused", { isOffline: true });
+  await native.restoreBackup(directory, phone.recoveryKey);
+  await waitForTexts(native, groupId, ["old"]);
+});
+
+testApp("exports and imports files without a connection", async (fixture) => {
+  const { phone, laptop, groupId } = await fixture.startGroup();
+  phone.uplink.cut();
+  await sendText(phone.page, "carried out");
+  await laptop.sendTexts(groupId, ["carried in"]);
+  await phone.page.goBack();
+  await phone.page.locator(".device-status").click();
+  const exported = await phone.saveDownload(phone.page.getByText("Export to a file"));
+  await laptop.importLines([`${exported}`]);
+  const buffer = Buffer.from((await laptop.exportLines()).join("\n"));
+  await chooseFile(phone.page, "Import a file", {
+    name: "a.ndjson",
+    mimeType: "text/plain",
+    buffer,
+  });
+  for (const device of [laptop, phone]) {
+    await waitForTexts(device, groupId, ["carried out", "carried in"]);
+  }
+});
+
+testApp("a device whose credential is revoked takes another network file", async (fixture) => {
+  const { networkFile, revokeCredential } = await fixture.network.issueCredential();
+  const phone = await fixture.startPhone(null);
+  await phone.createUser("Amina", networkFile);
+  await revokeCredential();
+  await phone.page.getByText("Relays refuse this device").first().waitFor();
+  await openAccount(phone);
+  await clickButton(phone.page, "Network file");
+  const buffer = await readFile(fixture.network.networkFile);
+  const file = { name: "network.json", mimeType: "application/json", buffer };
+  await phone.page.getByLabel("Network file, from").setInputFiles(file);
+  await clickButton(phone.page, "Replace");
+  await waitUntil("the device has caught up", async () => {
+    const connectivity = await phone.call("GET", "connectivity").catch(() => null);
+    return connectivity?.is_caught_up;
+  });
+});
