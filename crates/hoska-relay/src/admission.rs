@@ -1,7 +1,6 @@
 //! Bounds the publishes in a queue, by priority and by topic.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use hoska_wire::{Class, Topic};
 
 /// The capacity of an edge, in the units of [`crate::cost::get_publish_cost`]. It must take the

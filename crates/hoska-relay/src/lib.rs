@@ -21,6 +21,7 @@ mod context;
 mod cost;
 mod edge;
 mod endpoint;
+mod event_batch;
 pub mod files;
 mod fragments;
 mod leases;

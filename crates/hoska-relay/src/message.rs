@@ -17,6 +17,7 @@ use hoska_wire::{
 };
 
 use crate::endpoint::{ConnectionKey, Time};
+use crate::event_batch::EventBatch;
 use crate::fragments::UploadKey;
 use crate::partition_set::PartitionSet;
 use crate::protocol::{
@@ -25,6 +26,8 @@ use crate::protocol::{
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
 use crate::topology::{ActiveFallbackReplicas, Topology};
+
+const MAX_CHEAP_EVENT_COUNT: usize = 16;
 
 /// A device's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,11 +171,7 @@ pub(crate) struct DeviceQuery {
 }
 
 pub(crate) enum ShardInput {
-    /// The coalescing delay counts from `arrived_at`, however late the shard reads this.
-    Deliver {
-        envelope: Arc<Envelope>,
-        arrived_at: Time,
-    },
+    Deliver(Arc<EventBatch>),
     Broadcast {
         topic: Topic,
         payload: Bytes,
@@ -230,8 +229,14 @@ pub(crate) struct LeaseBasis {
 impl ShardInput {
     /// Returns true if this can wait for a coalesced write that the shard has scheduled already.
     pub fn is_deferrable(&self) -> bool {
-        matches!(self, Self::Deliver { envelope, .. } if envelope.header().class != Class::Urgent)
+        matches!(self, Self::Deliver(batch) if !batch.has_urgent_event)
             || matches!(self, Self::PublishResponse { released_cost: 0, .. })
+    }
+
+    /// Returns true if this visits few connections, and copies no page or key event.
+    pub fn is_cheap(&self) -> bool {
+        matches!(self, Self::Deliver(batch) if !batch.has_control_event && batch.count_events() <= MAX_CHEAP_EVENT_COUNT)
+            || matches!(self, Self::PublishResponse { .. } | Self::Probe)
     }
 }
 

@@ -41,6 +41,11 @@ impl Pressure {
         (self.queue_delay * SILENCE_QUEUE_COUNT).min(MAX_SILENCE_ALLOWANCE)
     }
 
+    /// Returns true below a third of utilization, where a thread can take on the work of others.
+    pub fn is_low(self) -> bool {
+        self.factor < 0.25
+    }
+
     /// Returns the current length of an interval that has `length` at half utilization.
     pub fn scale_interval(self, length: Duration) -> Duration {
         length.mul_f64(self.factor)

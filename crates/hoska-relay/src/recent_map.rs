@@ -1,8 +1,9 @@
 //! A bounded map whose entries expire, without a timer for each.
 
-use std::collections::HashMap;
 use std::hash::Hash;
 use std::time::Duration;
+
+use foldhash::HashMap;
 
 use crate::endpoint::Time;
 
@@ -19,7 +20,7 @@ pub(crate) struct RecentMap<K, V> {
 
 impl<K, V> Default for RecentMap<K, V> {
     fn default() -> Self {
-        Self { current: HashMap::new(), previous: HashMap::new(), rotated_at: Time::ZERO }
+        Self { current: HashMap::default(), previous: HashMap::default(), rotated_at: Time::ZERO }
     }
 }
 

@@ -105,13 +105,13 @@ impl Router {
             PeerEvent::Topology(topology) => {
                 io.workers.send_to_shards(|| ShardInput::Topology(topology.clone()));
                 replica.set_topology(io, topology.clone(), now);
-                io.workers.messages.push(Message::Topology(topology));
+                io.workers.messages().push(Message::Topology(topology));
             }
             PeerEvent::DirectoryConfirmed => {
                 io.workers.send_to_shards(|| ShardInput::DirectoryConfirmed);
-                io.workers.messages.push(Message::Topology(io.peers.topology().clone()));
+                io.workers.messages().push(Message::Topology(io.peers.topology().clone()));
             }
-            PeerEvent::Dial(id) => io.workers.messages.push(Message::Dial(id)),
+            PeerEvent::Dial(id) => io.workers.messages().push(Message::Dial(id)),
         }
     }
 
@@ -379,6 +379,6 @@ impl Endpoint for Router {
     }
 
     fn messages(&mut self) -> &mut Vec<Message> {
-        &mut self.io.workers.messages
+        self.io.workers.messages()
     }
 }

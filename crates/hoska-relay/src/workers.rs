@@ -1,9 +1,13 @@
 //! The router's messages to the other threads. Probes through their queues measure how far the
 //! shards and the replica are behind.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use hoska_wire::Envelope;
+
 use crate::endpoint::Time;
+use crate::event_batch::EventBatch;
 use crate::message::{Message, ReadJob, ReplicaInput, ShardInput};
 use crate::peers::Peers;
 
@@ -53,20 +57,49 @@ pub(crate) struct Io {
 pub(crate) struct Workers {
     shards: Vec<ShardProbe>,
     replica: Probe,
-    pub messages: Vec<Message>,
+    /// The events that follow `messages`.
+    batch: EventBatch,
+    messages: Vec<Message>,
 }
 
 impl Workers {
     pub fn new(shard_count: usize) -> Self {
         let shards = vec![ShardProbe::default(); shard_count];
-        Self { shards, replica: Probe::default(), messages: Vec::new() }
+        Self {
+            shards,
+            replica: Probe::default(),
+            batch: EventBatch::default(),
+            messages: Vec::new(),
+        }
     }
 
     pub fn shard_count(&self) -> usize {
         self.shards.len()
     }
 
+    pub fn messages(&mut self) -> &mut Vec<Message> {
+        self.send_batch();
+        &mut self.messages
+    }
+
+    /// Sends `envelope` to each shard that has a bit in `shards`, unless that is stalled.
+    pub fn send_event(&mut self, envelope: Envelope, shards: u64, now: Time) {
+        if shards != 0 {
+            self.batch.push(envelope, shards, now);
+        }
+    }
+
+    fn send_batch(&mut self) {
+        if self.batch.count_events() > 0 {
+            let batch = Arc::new(std::mem::take(&mut self.batch));
+            for shard in (0..self.shards.len()).filter(|index| batch.shards >> index & 1 == 1) {
+                self.send_unless_stalled(shard, ShardInput::Deliver(batch.clone()));
+            }
+        }
+    }
+
     pub fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
+        self.send_batch();
         self.shards[shard].probe.has_work = true;
         self.messages.push(Message::Shard(shard, input));
     }
@@ -105,6 +138,7 @@ impl Workers {
     }
 
     pub fn send_probes(&mut self, now: Time) {
+        self.send_batch();
         for (index, shard) in self.shards.iter_mut().enumerate() {
             shard.is_stalled |= shard.probe.get_age(now) > SHARD_STALL_TIMEOUT;
             shard.probe.has_work |= shard.last_lag > MAX_FAN_OUT_LAG;

@@ -34,12 +34,18 @@ use tokio::time::{sleep, sleep_until};
 use totals::{Totals, find_quantile_ms};
 
 const WARM_UP: Duration = Duration::from_secs(2);
-const PUBLISHER_COUNT: usize = 24;
+const MIN_PUBLISHER_COUNT: usize = 24;
+/// More groups at once would be refused.
+const GROUPS_PER_ROUND: usize = 500;
 
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 3)]
     relays: usize,
+    /// Connect the devices only to this many relays, which store nothing, and report only their CPU time.
+    /// An edge can then receive as many events as in a network that does not fit on this machine.
+    #[arg(long)]
+    edges: Option<usize>,
     #[arg(long, default_value_t = 4800)]
     devices: usize,
     #[arg(long, default_value_t = 16)]
@@ -67,6 +73,9 @@ struct Arguments {
     /// Connect through `wss`. The file has a certificate and its key.
     #[arg(long, value_name = "PEM_FILE", conflicts_with = "websocket")]
     certificate: Option<PathBuf>,
+    /// Another build of this program that runs the relays.
+    #[arg(long)]
+    relay_program: Option<PathBuf>,
     /// Run one relay with this configuration.
     #[arg(long, hide = true)]
     serve: Option<PathBuf>,
@@ -97,23 +106,30 @@ async fn run_benchmark(arguments: &Arguments) {
             .set_websocket_url(relay.id, Some(format!("{scheme}://{}", relay.address)))
             .unwrap();
     }
+    for index in 0..arguments.edges.unwrap_or(0) {
+        operator.drain_relay(operator.directory().relays[index].id).unwrap();
+    }
     let relays: Vec<_> =
         operator.list_relays().iter().map(|files| start_relay(files, arguments)).collect();
     wait_until_ready(&operator).await;
     let totals = Arc::new(Totals::new());
     let groups: Vec<Group> = (0..arguments.groups as u64).map(Group::new).collect();
     let mut publishers = Vec::new();
-    for index in 0..PUBLISHER_COUNT {
+    for index in 0..MIN_PUBLISHER_COUNT.max(arguments.relays) {
         publishers.push(connect_client(&operator, index % arguments.relays, &totals).await);
     }
-    for group in &groups {
-        let envelopes = group.control_events.iter().map(|event| event.bytes().clone()).collect();
-        publishers[0]
-            .send(DeviceFrame::Publish { request_id: 0, envelopes, is_repair: false })
-            .unwrap();
-    }
-    while totals.receipt_count.load(Relaxed) < (groups.len() * PRIMARY_COUNT) as u64 {
-        sleep(Duration::from_millis(10)).await;
+    let mut receipt_count = 0;
+    for groups in groups.chunks(GROUPS_PER_ROUND) {
+        for (group, publisher) in groups.iter().zip(publishers.iter().cycle()) {
+            let envelopes = group.control_events.iter().map(|it| it.bytes().clone()).collect();
+            publisher
+                .send(DeviceFrame::Publish { request_id: 0, envelopes, is_repair: false })
+                .unwrap();
+        }
+        receipt_count += (groups.len() * PRIMARY_COUNT) as u64;
+        while totals.receipt_count.load(Relaxed) < receipt_count {
+            sleep(Duration::from_millis(10)).await;
+        }
     }
     let usage_before = measure_connection_usage(&relays);
     let (subscribers, member_counts) =
@@ -146,16 +162,17 @@ async fn run_benchmark(arguments: &Arguments) {
                 request_id: 0,
                 envelopes: [event.bytes().clone()].into_iter().collect(),
             };
-            publishers[rng.random_range(0..PUBLISHER_COUNT)].send(frame).unwrap();
+            publishers[rng.random_range(0..publishers.len())].send(frame).unwrap();
             delivery_count += member_counts[index];
         }
         delivery_count
     };
     let warm_up_count = publish_for(WARM_UP).await;
     let counts_before = totals.take_latency_counts();
-    let times_before: Vec<_> = relays.iter().map(read_cpu_seconds).collect();
+    let edges = &relays[..arguments.edges.unwrap_or(arguments.relays)];
+    let times_before: Vec<_> = edges.iter().map(read_cpu_seconds).collect();
     let delivery_count = publish_for(Duration::from_secs(arguments.seconds)).await;
-    let times_after: Vec<_> = relays.iter().map(read_cpu_seconds).collect();
+    let times_after: Vec<_> = edges.iter().map(read_cpu_seconds).collect();
     sleep(Duration::from_secs(2)).await;
 
     let counts = totals.take_latency_counts();
@@ -189,9 +206,10 @@ async fn connect_devices(
 ) -> (Vec<Sender>, Vec<u64>) {
     let (directory, mut rng) = (operator.directory(), StdRng::seed_from_u64(2));
     let (mut senders, mut member_counts) = (Vec::new(), vec![0; groups.len()]);
+    let edge_count = arguments.edges.unwrap_or(arguments.relays);
     for _ in 0..arguments.devices {
         let (edge, mut subscriptions) =
-            (rng.random_range(0..arguments.relays), BTreeMap::<_, Vec<_>>::new());
+            (rng.random_range(0..edge_count), BTreeMap::<_, Vec<_>>::new());
         for index in rand::seq::index::sample(&mut rng, groups.len(), arguments.groups_per_device) {
             let topic = groups[index].topic;
             let primary =

@@ -28,7 +28,8 @@ pub fn start_relay(files: &RelayFiles, arguments: &Arguments) -> RelayProcess {
         |path| CertificateFiles { chain_file: PathBuf::clone(path), key_file: path.clone() };
     config.websocket.certificate = arguments.certificate.as_ref().map(to_files);
     config.save(&files.config_file).unwrap();
-    let mut command = Command::new(std::env::current_exe().unwrap());
+    let program = arguments.relay_program.clone().or(std::env::current_exe().ok());
+    let mut command = Command::new(program.unwrap());
     RelayProcess(command.arg("--serve").arg(&files.config_file).spawn().unwrap())
 }
 

@@ -268,8 +268,14 @@ impl Shard {
         }
     }
 
-    pub(super) fn deliver_event(&mut self, envelope: &Envelope, arrived_at: Time, now: Time) {
-        let Some(state) = self.topics.get_mut(&envelope.topic()) else { return };
+    /// Returns the number of recipients.
+    pub(super) fn deliver_event(
+        &mut self,
+        envelope: &Envelope,
+        arrived_at: Time,
+        now: Time,
+    ) -> u64 {
+        let Some(state) = self.topics.get_mut(&envelope.topic()) else { return 0 };
         if !state.auditors.is_empty() {
             if state.unannounced_ids.is_empty() {
                 self.unannounced_topics.push(envelope.topic());
@@ -278,6 +284,9 @@ impl Shard {
         }
         if state.is_watched {
             super::push::report_event(&self.context, envelope);
+        }
+        if state.recipients.is_empty() {
+            return 0;
         }
         let (has_wraps, is_urgent) =
             (envelope.key_seal().is_some(), envelope.header().class == Class::Urgent);
@@ -326,7 +335,7 @@ impl Shard {
             let core = envelope.core_bytes();
             core[..core.len().min(MAX_SHARED_LENGTH)].clone_into(&mut state.previous);
         }
-        self.context.metrics.deliveries.inc_by(state.recipients.len() as u64);
+        state.recipients.len() as u64
     }
 
     /// Auditors get it too, or an edge that drops broadcasts could keep its devices from ever

@@ -18,10 +18,10 @@ mod scheduler;
 mod session;
 mod takeover;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
 use hoska_wire::{RelayId, ShortId, Topic};
@@ -97,7 +97,7 @@ impl Shard {
             unreachable_relays: Vec::new(),
             takeovers: Takeovers::default(),
             sessions: ConnectionTable::default(),
-            topics: HashMap::new(),
+            topics: HashMap::default(),
             lease_basis: LeaseBasis::default(),
             publishers: RecentMap::default(),
             unannounced_topics: Vec::new(),
@@ -159,9 +159,11 @@ impl Endpoint for Shard {
 
     fn handle_input(&mut self, input: ShardInput, now: Time) {
         match input {
-            ShardInput::Deliver { envelope, arrived_at } => {
-                self.deliver_event(&envelope, arrived_at, now);
-                self.takeovers.cache_event(envelope, now);
+            ShardInput::Deliver(batch) => {
+                let events = batch.iter_events(self.index);
+                let count = events.map(|it| self.deliver_event(it, batch.arrived_at, now)).sum();
+                self.context.metrics.deliveries.inc_by(count);
+                self.takeovers.cache_batch(batch, now);
             }
             ShardInput::Broadcast { topic, payload } => {
                 self.deliver_broadcast(&topic, payload, now)

@@ -8,25 +8,28 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_wire::frame::{Partner, RelayFrame, RelayPrefix, SubscriptionMode};
 use hoska_wire::{Envelope, Topic};
 
 use super::Shard;
 use super::session::Phase;
 use crate::endpoint::{ConnectionKey, Time};
+use crate::event_batch::EventBatch;
 
 /// How long before its last sign of life an edge may have received an event that it has not written.
 const REPLAY_MARGIN: Duration = Duration::from_millis(100);
 /// Devices get older events by comparing.
 const CACHE_DURATION: Duration = Duration::from_secs(1);
-const MAX_CACHE_LENGTH: usize = 8 << 20;
+/// The shards cache the same batches, so this is also about the limit of the relay.
+const MAX_CACHE_LENGTH: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Takeovers {
     /// Each with the last time at which it has sent anything.
     suspected_relays: BTreeMap<RelayPrefix, Time>,
     /// The recent events, with their arrival times.
-    cache: VecDeque<(Time, Arc<Envelope>)>,
+    cache: VecDeque<(Time, Arc<EventBatch>)>,
     cache_length: usize,
 }
 
@@ -40,31 +43,33 @@ pub(super) struct PartnerState {
 }
 
 impl Takeovers {
-    pub fn cache_event(&mut self, envelope: Arc<Envelope>, now: Time) {
-        self.cache_length += envelope.bytes().len();
-        self.cache.push_back((now, envelope));
+    pub fn cache_batch(&mut self, batch: Arc<EventBatch>, now: Time) {
+        self.cache_length += batch.length;
+        self.cache.push_back((now, batch));
         self.remove_expired(now);
     }
 
     pub fn remove_expired(&mut self, now: Time) {
-        while let Some((_, envelope)) = self.cache.pop_front_if(|(time, _)| {
+        while let Some((_, batch)) = self.cache.pop_front_if(|(time, _)| {
             self.cache_length > MAX_CACHE_LENGTH || now > *time + CACHE_DURATION
         }) {
-            self.cache_length -= envelope.bytes().len();
+            self.cache_length -= batch.length;
         }
-    }
-
-    /// Groups the cached events by topic, oldest first.
-    fn index_cache(&self) -> CacheIndex {
-        let mut index = CacheIndex::new();
-        for entry in &self.cache {
-            index.entry(entry.1.topic()).or_default().push(entry.clone());
-        }
-        index
     }
 }
 
-type CacheIndex = BTreeMap<Topic, Vec<(Time, Arc<Envelope>)>>;
+type CacheIndex<'a> = HashMap<Topic, Vec<(Time, &'a Envelope)>>;
+
+/// Groups the events of `shard` by topic, oldest first.
+fn index_cache(cache: &VecDeque<(Time, Arc<EventBatch>)>, shard: usize) -> CacheIndex<'_> {
+    let mut index = CacheIndex::default();
+    for (time, batch) in cache {
+        for envelope in batch.iter_events(shard) {
+            index.entry(envelope.topic()).or_default().push((*time, envelope));
+        }
+    }
+    index
+}
 
 impl PartnerState {
     /// Records that the device has chosen the mode of all subscriptions itself. No takeover follows
@@ -108,8 +113,9 @@ impl Shard {
             }
         }
         // Second copies would delay the first ones of a congested uplink.
-        let cache = self.live_delay.is_none_or(|it| it < REPLAY_MARGIN);
-        let cache = cache.then(|| self.takeovers.index_cache());
+        let can_replay = self.live_delay.is_none_or(|it| it < REPLAY_MARGIN);
+        let batches = can_replay.then(|| self.takeovers.cache.clone());
+        let cache = batches.as_ref().map(|batches| index_cache(batches, self.index));
         for (connection, silence_start) in affected {
             self.send_suspected_relays(connection, now);
             if let Some((cache, silence_start)) = cache.as_ref().zip(silence_start) {
@@ -126,7 +132,7 @@ impl Shard {
     fn take_over(
         &mut self,
         connection: ConnectionKey,
-        cache: &CacheIndex,
+        cache: &CacheIndex<'_>,
         silence_start: Time,
         now: Time,
     ) {

@@ -1,19 +1,23 @@
 //! Carries messages between the components' threads, in batches.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use hoska_wire::RelayId;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, watch};
 
-use super::event_loop::{Command, Mailbox};
+use super::event_loop::{Command, EventLoop, Mailbox};
 use super::mailbox::BlockingMailbox;
 use super::read_queue::ReadQueue;
 use super::uplink::{Uplink, UplinkWindow};
+use crate::edge::Shard;
 use crate::endpoint::{Time, Traffic};
 use crate::message::{Message, ReplicaInput, RouterInput, ShardInput};
 use crate::topology::Topology;
+
+/// A longer batch is worth a wake-up.
+const MAX_INLINE_INPUT_COUNT: usize = 16;
 
 /// The receiving end of every component, and the state that their threads share.
 pub(super) struct Mailboxes {
@@ -33,13 +37,19 @@ pub(super) struct Dispatcher {
     router: Vec<Command<RouterInput>>,
     shards: Vec<Vec<Command<ShardInput>>>,
     replica: Vec<ReplicaInput>,
+    /// The shards whose steps this thread may run, by index. Each belongs to its own thread.
+    pub shard_loops: Vec<Weak<Mutex<EventLoop<Shard>>>>,
+    pub has_spare_capacity: bool,
+    /// The waiting shards that have input for [`Self::run_shard_steps`].
+    due_shards: Vec<usize>,
 }
 
 impl Dispatcher {
     pub fn new(mailboxes: &Arc<Mailboxes>) -> Self {
         let shards = mailboxes.shards.iter().map(|_| Vec::new()).collect();
-        let (router, replica) = Default::default();
-        Self { mailboxes: mailboxes.clone(), router, shards, replica }
+        let (router, replica, shard_loops, has_spare_capacity, due_shards) = Default::default();
+        let mailboxes = mailboxes.clone();
+        Self { mailboxes, router, shards, replica, shard_loops, has_spare_capacity, due_shards }
     }
 
     pub fn mailboxes(&self) -> &Mailboxes {
@@ -72,10 +82,36 @@ impl Dispatcher {
         }
         mailboxes.replica.send(self.replica.drain(..));
         mailboxes.router.send_batch(&mut self.router, true);
-        for (mailbox, commands) in mailboxes.shards.iter().zip(&mut self.shards) {
-            let is_deferrable = |command: &Command<ShardInput>| matches!(command, Command::Input(input) if input.is_deferrable());
-            let is_urgent = !commands.iter().all(is_deferrable);
-            mailbox.send_batch(commands, is_urgent);
+        for (index, commands) in self.shards.iter_mut().enumerate() {
+            let are_all = |predicate: fn(&ShardInput) -> bool| {
+                commands.iter().all(|it| matches!(it, Command::Input(input) if predicate(input)))
+            };
+            let is_urgent = !are_all(ShardInput::is_deferrable);
+            let can_run_step = self.has_spare_capacity
+                && index < self.shard_loops.len()
+                && commands.len() <= MAX_INLINE_INPUT_COUNT
+                && are_all(ShardInput::is_cheap);
+            let mailbox = &mailboxes.shards[index];
+            if !can_run_step {
+                self.due_shards
+                    .extract_if(.., |it| *it == index && !commands.is_empty())
+                    .for_each(|_| mailbox.wake_receiver());
+                mailbox.send_batch(commands, is_urgent);
+            } else if mailbox.queue_batch(commands, is_urgent) {
+                self.due_shards.push(index);
+            }
+        }
+    }
+
+    /// Does the work of the waiting shards that [`Self::dispatch`] has not woken. A wake-up costs more
+    /// than the few writes that an event causes at each edge of a large network.
+    pub fn run_shard_steps(&mut self) {
+        for index in self.due_shards.drain(..) {
+            let shard = self.shard_loops[index].upgrade();
+            let shard = shard.as_ref().and_then(|shard| shard.try_lock());
+            if !shard.is_some_and(|mut shard| shard.run_inline_step()) {
+                self.mailboxes.shards[index].wake_receiver();
+            }
         }
     }
 }

@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use parking_lot::{Mutex, MutexGuard};
 
 use super::dispatch::Dispatcher;
 use super::link_queues::LinkQueues;
@@ -22,6 +23,8 @@ const READ_LENGTH: usize = 64 << 10;
 /// Input is checked again after this many writes, so that a receipt never waits for a large
 /// fan-out, and the remaining writes can take later events along.
 const WRITES_PER_ROUND: usize = 128;
+/// The writes of a step that another thread runs. More are worth a wake-up, and run in parallel.
+const WRITES_PER_INLINE_STEP: usize = 8;
 /// How long a shutdown waits for admitted requests.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,8 +45,12 @@ pub(super) fn create_poll<Input>() -> io::Result<(Poll, Mailbox<Input>)> {
 
 pub(super) struct EventLoop<E: Endpoint> {
     pub endpoint: E,
-    poll: Poll,
+    registry: Registry,
     mailbox: Mailbox<E::Input>,
+    commands: Vec<Command<E::Input>>,
+    load_meter: LoadMeter,
+    /// The end of the thread's latest wait.
+    wake_time: Time,
     pub dispatcher: Dispatcher,
     /// Indexed like the endpoint's connections.
     pub sockets: Vec<Option<Socket>>,
@@ -80,13 +87,17 @@ pub(super) struct Socket {
 impl<E: Endpoint> EventLoop<E> {
     pub fn new(
         endpoint: E,
-        (poll, mailbox): (Poll, Mailbox<E::Input>),
+        poll: &Poll,
+        mailbox: Mailbox<E::Input>,
         dispatcher: Dispatcher,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Arc<Mutex<Self>>> {
+        Ok(Arc::new(Mutex::new(Self {
             endpoint,
-            poll,
+            registry: poll.registry().try_clone()?,
             mailbox,
+            commands: Vec::new(),
+            load_meter: LoadMeter::new(dispatcher.get_time()),
+            wake_time: Time::ZERO,
             dispatcher,
             sockets: Vec::new(),
             readable: VecDeque::new(),
@@ -98,60 +109,88 @@ impl<E: Endpoint> EventLoop<E> {
             write_buffer: Vec::new(),
             pacers: Default::default(),
             stop_at: Time::MAX,
-        }
+        })))
     }
 
-    pub fn run(mut self, timer: &StepTimer) -> io::Result<()> {
-        let (mut events, mut commands) = (Events::with_capacity(1024), Vec::new());
+    /// Holds the lock except while it waits for `poll`.
+    pub fn run(this: &Mutex<Self>, mut poll: Poll, timer: &StepTimer) -> io::Result<()> {
+        let (mut this, mut events) = (this.lock(), Events::with_capacity(1024));
         let mut link_queues = LinkQueues::default();
-        let mut load_meter = LoadMeter::new(self.dispatcher.get_time());
         loop {
-            let now = self.dispatcher.get_time();
-            if now >= self.stop_at || self.endpoint.is_finished() {
+            let now = this.dispatcher.get_time();
+            if now >= this.stop_at || this.endpoint.is_finished() {
                 return Ok(());
             }
-            let deadline = self
-                .pacers
-                .iter()
-                .map(Pacer::get_deadline)
-                .chain(self.deferred_writes.first().map(|entry| entry.0))
-                .fold(self.endpoint.get_deadline(), Time::min);
-            let is_idle = deadline > now
-                && self.readable.is_empty()
-                && self.writable.is_empty()
-                && self.mailbox.prepare_to_wait(self.endpoint.can_defer_input(now));
-            let timeout = if is_idle { deadline - now } else { Duration::ZERO };
-            match self.poll.poll(&mut events, Some(timeout)) {
+            this.wake_time = this.prepare_to_wait(now);
+            let timeout = Some(this.wake_time - now);
+            match MutexGuard::unlocked(&mut this, || poll.poll(&mut events, timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let (now, _step) = (self.dispatcher.get_time(), timer.start_step());
-            events.iter().for_each(|event| self.handle_readiness(event, now));
-            self.mailbox.receive(&mut commands);
-            commands.drain(..).for_each(|command| self.handle_command(command, now));
-            while self.deferred_reads.first().is_some_and(|entry| entry.0 <= now) {
-                self.readable.extend(self.deferred_reads.pop_first().map(|entry| entry.1));
-            }
-            for _ in 0..self.readable.len() {
-                self.read_next_socket(now);
-            }
-            self.endpoint.advance(now);
-            self.dispatcher.dispatch(self.endpoint.messages());
-            self.write_round(now);
-            self.advance_pacers(now);
-            self.dispatcher.dispatch(self.endpoint.messages());
-            let end = self.dispatcher.get_time();
-            if load_meter.record_step(now, end) {
-                let uplink = &self.dispatcher.mailboxes().uplink;
-                if !E::HAS_SLOW_PEERS {
-                    *uplink.queue_delay.lock() = link_queues.update(&self.sockets);
-                }
-                let congestion = uplink.get_congestion();
-                self.write_spacing = congestion.write_spacing;
-                let pressure = load_meter.finish_period(congestion.utilization, end);
-                self.endpoint.set_pressure(pressure.with_queue_delay(congestion.queue_delay));
-            }
+            let _step = timer.start_step();
+            this.run_step(&events, &mut link_queues);
         }
+    }
+
+    /// Returns until when the thread may wait, which is `now` if it has work.
+    fn prepare_to_wait(&self, now: Time) -> Time {
+        let deadline = (self.pacers.iter().map(Pacer::get_deadline))
+            .chain(self.deferred_writes.first().map(|entry| entry.0))
+            .fold(self.endpoint.get_deadline(), Time::min);
+        let is_idle = deadline > now
+            && self.readable.is_empty()
+            && self.writable.is_empty()
+            && self.mailbox.prepare_to_wait(self.endpoint.can_defer_input(now));
+        if is_idle { deadline } else { now }
+    }
+
+    fn run_step(&mut self, events: &Events, link_queues: &mut LinkQueues) {
+        let now = self.dispatcher.get_time();
+        events.iter().for_each(|event| self.handle_readiness(event, now));
+        self.handle_commands(now);
+        while self.deferred_reads.first().is_some_and(|entry| entry.0 <= now) {
+            self.readable.extend(self.deferred_reads.pop_first().map(|entry| entry.1));
+        }
+        for _ in 0..self.readable.len() {
+            self.read_next_socket(now);
+        }
+        self.endpoint.advance(now);
+        self.dispatcher.dispatch(self.endpoint.messages());
+        self.write_round(WRITES_PER_ROUND, now);
+        self.advance_pacers(now);
+        self.dispatcher.dispatch(self.endpoint.messages());
+        self.dispatcher.run_shard_steps();
+        let end = self.dispatcher.get_time();
+        if self.load_meter.record_step(now, end) {
+            let uplink = &self.dispatcher.mailboxes().uplink;
+            if !E::HAS_SLOW_PEERS {
+                *uplink.queue_delay.lock() = link_queues.update(&self.sockets);
+            }
+            let congestion = uplink.get_congestion();
+            self.write_spacing = congestion.write_spacing;
+            let pressure = self.load_meter.finish_period(congestion.utilization, end);
+            self.dispatcher.has_spare_capacity = pressure.is_low();
+            self.endpoint.set_pressure(pressure.with_queue_delay(congestion.queue_delay));
+        }
+    }
+
+    /// Handles the mailbox on another thread, while this loop's own waits. Returns true if that may
+    /// go on waiting.
+    pub fn run_inline_step(&mut self) -> bool {
+        let now = self.dispatcher.get_time();
+        self.handle_commands(now);
+        self.write_round(WRITES_PER_INLINE_STEP, now);
+        self.dispatcher.dispatch(self.endpoint.messages());
+        let end = self.dispatcher.get_time();
+        self.load_meter.record_step(now, end);
+        self.stop_at == Time::MAX && self.prepare_to_wait(end) >= self.wake_time
+    }
+
+    fn handle_commands(&mut self, now: Time) {
+        let mut commands = std::mem::take(&mut self.commands);
+        self.mailbox.receive(&mut commands);
+        commands.drain(..).for_each(|command| self.handle_command(command, now));
+        self.commands = commands;
     }
 
     fn handle_command(&mut self, command: Command<E::Input>, now: Time) {
@@ -168,9 +207,7 @@ impl<E: Endpoint> EventLoop<E> {
     fn adopt_stream(&mut self, mut stream: TlsStream, now: Time) {
         let key = self.endpoint.open(stream.peer_key, now);
         let (index, interests) = (key.index as usize, Interest::READABLE | Interest::WRITABLE);
-        if let Err(error) =
-            self.poll.registry().register(&mut stream.socket, Token(index), interests)
-        {
+        if let Err(error) = self.registry.register(&mut stream.socket, Token(index), interests) {
             tracing::warn!(%error, "cannot register a socket");
             return self.endpoint.close(key, now);
         }
@@ -225,15 +262,15 @@ impl<E: Endpoint> EventLoop<E> {
         }
     }
 
-    fn write_round(&mut self, now: Time) {
+    fn write_round(&mut self, max_write_count: usize, now: Time) {
         while self.deferred_writes.first().is_some_and(|entry| entry.0 <= now) {
             self.writable.extend(self.deferred_writes.pop_first().map(|entry| entry.1));
         }
-        for _ in 0..WRITES_PER_ROUND {
+        for _ in 0..max_write_count {
             let Some(key) = self.endpoint.poll_output(now) else { break };
             self.write_unpaced_output(key, now);
         }
-        for _ in 0..self.writable.len().min(WRITES_PER_ROUND / 8) {
+        for _ in 0..self.writable.len().min(max_write_count / 8) {
             let Some(key) = self.writable.pop_front() else { break };
             self.write_unpaced_output(key, now);
         }

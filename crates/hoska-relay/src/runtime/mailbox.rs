@@ -51,18 +51,29 @@ impl<T> PollMailbox<T> {
 
     /// Moves `messages` into the queue.
     pub fn send_batch(&self, messages: &mut Vec<T>, is_urgent: bool) {
+        if self.queue_batch(messages, is_urgent) {
+            self.wake_receiver();
+        }
+    }
+
+    /// Like [`Self::send_batch`]. If it returns true, the caller must wake the receiver or do its work.
+    pub fn queue_batch(&self, messages: &mut Vec<T>, is_urgent: bool) -> bool {
         if messages.is_empty() {
-            return;
+            return false;
         }
         let mut state = self.state.lock();
         state.messages.append(messages);
         state.has_urgent_message |= is_urgent;
-        if state.needs_receiver() {
+        let needs_receiver = state.needs_receiver();
+        if needs_receiver {
             state.receiver = Receiver::Running;
-            drop(state);
-            // Without the wake-up, the thread finds the messages at its next tick.
-            let _ = self.waker.wake();
         }
+        needs_receiver
+    }
+
+    pub fn wake_receiver(&self) {
+        // Without the wake-up, the thread finds the messages at its next tick.
+        let _ = self.waker.wake();
     }
 
     /// Announces that the receiver is about to wait, and returns false if it must not. With

@@ -62,18 +62,23 @@ impl Threads {
         let (shards, router, storage) = Default::default();
         let mut threads = Self { mailboxes: mailboxes.clone(), shards, router, storage };
 
-        for (index, poll) in shard_polls.into_iter().enumerate() {
+        let mut router_dispatcher = create_dispatcher();
+        for (index, (poll, mailbox)) in shard_polls.into_iter().enumerate() {
             let shard = Shard::new(context.clone(), index, topology.clone(), Time::ZERO);
-            let event_loop = EventLoop::new(shard, poll, create_dispatcher());
-            spawn_thread(&mut threads.shards, "relay-shard", watchdog, |timer| {
-                event_loop.run(timer).map_err(ServeError::Runtime)
+            let event_loop = EventLoop::new(shard, &poll, mailbox, create_dispatcher())
+                .map_err(ServeError::Runtime)?;
+            router_dispatcher.shard_loops.push(Arc::downgrade(&event_loop));
+            spawn_thread(&mut threads.shards, "relay-shard", watchdog, move |timer| {
+                EventLoop::run(&event_loop, poll, timer).map_err(ServeError::Runtime)
             })?;
         }
         let router =
             Router::new(context.clone(), topology.clone(), replica.get_transfer(), Time::ZERO);
-        let event_loop = EventLoop::new(router, router_poll, create_dispatcher());
-        spawn_thread(&mut threads.router, "relay-router", watchdog, |timer| {
-            event_loop.run(timer).map_err(ServeError::Runtime)
+        let (poll, mailbox) = router_poll;
+        let event_loop = EventLoop::new(router, &poll, mailbox, router_dispatcher)
+            .map_err(ServeError::Runtime)?;
+        spawn_thread(&mut threads.router, "relay-router", watchdog, move |timer| {
+            EventLoop::run(&event_loop, poll, timer).map_err(ServeError::Runtime)
         })?;
         let dispatcher = create_dispatcher();
         spawn_thread(&mut threads.storage, "relay-holder", watchdog, |timer| {

@@ -1,16 +1,18 @@
 //! Merges what the replicas push into one stream of new events for the shards.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use hoska_wire::placement::Partition;
 use hoska_wire::{Envelope, EventId, Topic};
 
 use super::Coordinator;
+use super::in_flight::Mention;
 use crate::endpoint::Time;
+use crate::event_batch::Arena;
 use crate::message::{Peer, ShardInput};
 use crate::rate_limit::RateLimit;
 use crate::recent_map::RecentMap;
@@ -30,6 +32,7 @@ pub(super) struct Deliveries {
     /// The keys of `topics`, by partition.
     cursors: BTreeSet<TopicCursor>,
     recent_events: RecentMap<EventId, ()>,
+    arena: Arena,
     recent_broadcasts: RecentMap<(Topic, blake3::Hash), ()>,
 }
 
@@ -76,8 +79,12 @@ impl Deliveries {
         self.recent_broadcasts.remove_expired(BROADCAST_TTL, now);
     }
 
+    fn get_shards(&self, topic: Topic) -> u64 {
+        self.topics.get(&topic).map_or(0, |state| state.shards)
+    }
+
     pub fn iter_shards(&self, topic: Topic) -> impl Iterator<Item = usize> + use<> {
-        let shards = self.topics.get(&topic).map_or(0, |state| state.shards);
+        let shards = self.get_shards(topic);
         (0..(u64::BITS - shards.leading_zeros()) as usize)
             .filter(move |index| shards >> index & 1 == 1)
     }
@@ -92,14 +99,15 @@ impl Coordinator {
         events: Vec<(EventId, Bytes)>,
         now: Time,
     ) {
+        let slot = self.get_route(&topic).find_slot(peer);
         for (id, bytes) in events {
             let is_duplicate = self.deliveries.is_recent(&id);
             let new_event =
                 if is_duplicate { None } else { self.verify_push(peer, topic, id, bytes) };
-            self.trackers
-                .edit(topic, |tracker| tracker.record_push(peer, id, new_event.is_some(), now));
+            let mention = if new_event.is_some() { Mention::NewPush } else { Mention::OtherPush };
+            self.trackers.record_mention((topic, id), (peer, slot), mention, now);
             if let Some(envelope) = new_event {
-                self.deliver_event(io, &envelope, now);
+                self.deliver_event(io, envelope, now);
             }
         }
     }
@@ -117,35 +125,34 @@ impl Coordinator {
             && let Some(envelope) = self.verify_push(peer, topic, id, bytes)
         {
             self.trackers.edit(topic, |tracker| tracker.record_delivery(id, None, now));
-            self.deliver_event(io, &envelope, now);
+            self.deliver_event(io, envelope, now);
         }
     }
 
     /// Returns the event if it is intact. A corrupt copy must not make later ones count as duplicates.
     fn verify_push(
-        &self,
+        &mut self,
         peer: Peer,
         topic: Topic,
         id: EventId,
         bytes: Bytes,
-    ) -> Option<Arc<Envelope>> {
+    ) -> Option<Envelope> {
         let is_intact = |envelope: &Envelope| {
             (envelope.id(), envelope.topic()) == (id, topic) && envelope.is_complete()
         };
+        let bytes = self.deliveries.arena.store(bytes);
         let Some(envelope) = Envelope::parse(bytes).ok().filter(is_intact) else {
             tracing::debug!(relay = %peer.id, event = %id, "discarding a corrupt push");
             return None;
         };
-        (!self.context.is_omitted(&envelope)).then(|| Arc::new(envelope))
+        (!self.context.is_omitted(&envelope)).then_some(envelope)
     }
 
-    fn deliver_event(&mut self, io: &mut Io, envelope: &Arc<Envelope>, now: Time) {
+    fn deliver_event(&mut self, io: &mut Io, envelope: Envelope, now: Time) {
         self.deliveries.recent_events.insert(envelope.id(), ());
         self.missing_messages.remove_message(envelope.id());
-        for shard in self.deliveries.iter_shards(envelope.topic()) {
-            let input = ShardInput::Deliver { envelope: envelope.clone(), arrived_at: now };
-            io.workers.send_unless_stalled(shard, input);
-        }
+        let shards = self.deliveries.get_shards(envelope.topic());
+        io.workers.send_event(envelope, shards, now);
     }
 
     pub fn fan_out_broadcast(&mut self, io: &mut Io, topic: Topic, payload: Bytes, now: Time) {

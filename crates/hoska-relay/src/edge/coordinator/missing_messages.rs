@@ -2,12 +2,14 @@
 //!
 //! Whatever is not obtained here remains in a digest delta, so subscribers compare and fetch it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_wire::{EventId, Topic};
 
 use super::Coordinator;
+use super::in_flight::Mention;
 use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::{MAX_REQUESTED_IDS, PeerFrame};
@@ -92,12 +94,10 @@ impl Coordinator {
         let mut requests = Requests::default();
         for (topic, id) in events {
             let has_capacity = self.missing_messages.by_id.len() < MAX_MISSING_COUNT;
-            let is_awaited = || has_capacity && !self.deliveries.is_recent(&id);
-            let mut is_missing = false;
-            self.trackers.edit(topic, |tracker| {
-                is_missing = tracker.record_stored(peer, id, is_awaited, now);
-            });
-            if is_missing {
+            let mention =
+                Mention::Announcement(&|| has_capacity && !self.deliveries.is_recent(&id));
+            let slot = self.get_route(&topic).find_slot(peer);
+            if self.trackers.record_mention((topic, id), (peer, slot), mention, now) {
                 let pusher = self.pushers.find_pusher(&topic).unwrap_or(peer);
                 self.missing_messages.add_announcer(id, (peer, topic), pusher, now);
                 self.request_from_pusher(io, id, &mut requests, now);

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod delivery;
 mod digest_tracker;
+mod in_flight;
 mod missing_messages;
 mod outages;
 mod publish;

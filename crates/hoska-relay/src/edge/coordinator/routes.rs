@@ -4,6 +4,7 @@ use hoska_wire::Topic;
 use hoska_wire::placement::{PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
 
 use super::Coordinator;
+use super::in_flight::Slot;
 use super::subscriptions::SubscriptionChanges;
 use crate::endpoint::Time;
 use crate::message::Peer;
@@ -77,6 +78,11 @@ impl Route {
 
     fn is_split(&self) -> bool {
         self.replicas.iter().any(|replica| replica.lacks_link)
+    }
+
+    /// Returns where `peer` is among the replicas.
+    pub fn find_slot(&self, peer: Peer) -> Option<Slot> {
+        Slot::new(self.iter_peers().position(|other| other == peer)?, self.replicas.len())
     }
 
     pub fn contains(&self, peer: Peer) -> bool {

@@ -2,10 +2,11 @@
 //!
 //! An announcement causes no write. It leaves with the link's next one, at the latest a heartbeat.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use hoska_wire::placement::get_partition;
 use hoska_wire::{Envelope, EventId, Topic};
 

@@ -4,8 +4,9 @@
 //! subscription that precedes it, so an event is either committed before the read, or pushed or
 //! announced.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use hoska_wire::query::MAX_PAGE_BYTES;
 use hoska_wire::{Class, Digest, Envelope, EventId, Topic};
 use prometheus_client::metrics::counter::Counter;

@@ -8,9 +8,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_wire::frame::{ReplicaVersion, to_relay_prefix};
 use hoska_wire::{Digest, EventId, ShortId};
 
@@ -63,9 +63,9 @@ struct Account {
     /// `None` until the replica has answered the subscription.
     digest: Option<Digest>,
     /// The events that were passed on and that this replica has not named yet, with their times.
-    lag: BTreeMap<EventId, Time>,
+    lag: HashMap<EventId, Time>,
     /// The events that this replica has announced and that were not passed on yet, with their times.
-    lead: BTreeMap<EventId, Time>,
+    lead: HashMap<EventId, Time>,
     /// A device has compared with it, and `digest` is not known yet.
     was_compared_early: bool,
     has_answered: bool,
@@ -91,8 +91,8 @@ impl DigestTracker {
             account.unwrap_or(Account {
                 replica,
                 digest: None,
-                lag: BTreeMap::new(),
-                lead: BTreeMap::new(),
+                lag: HashMap::default(),
+                lead: HashMap::default(),
                 was_compared_early: false,
                 has_answered: false,
                 is_reachable: true,
@@ -123,6 +123,16 @@ impl DigestTracker {
         } else if was_compared_early && !self.is_only_report(digest_delta) {
             self.discard_reports();
         }
+    }
+
+    pub fn list_replicas(&self) -> Vec<Peer> {
+        self.accounts.iter().map(|account| account.replica).collect()
+    }
+
+    /// Records `events` that the edge has passed on and that every replica has named once.
+    pub fn record_finished(&mut self, events: Digest) {
+        self.stream += events;
+        self.accounts.iter_mut().flat_map(|it| &mut it.digest).for_each(|it| *it += events);
     }
 
     /// Records that `replica` has pushed an event, which the edge has passed on if `is_new`.
@@ -188,6 +198,7 @@ impl DigestTracker {
         if let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) {
             account.was_compared_early |= account.digest.is_none();
             ids.extend(account.lag.keys().map(EventId::to_short));
+            ids.sort_unstable();
             digest_delta = account.get_digest_delta(self.stream);
             if digest_delta.is_none() {
                 return (ids, Vec::new());
@@ -229,7 +240,7 @@ impl DigestTracker {
             has_lost_replica |=
                 std::mem::replace(&mut account.is_reachable, is_reachable) && !is_reachable;
             let [lag_count, lead_count] = [&mut account.lag, &mut account.lead]
-                .map(|events| events.extract_if(.., |_, time| now >= *time + LAG_TIMEOUT).count());
+                .map(|events| events.extract_if(|_, time| now >= *time + LAG_TIMEOUT).count());
             if lag_count + lead_count > 0 && is_reachable {
                 self.changed_at = now;
             }
