@@ -85,6 +85,11 @@ impl Context {
         })
     }
 
+    /// A merger needs about a third of the time that the shards need for the same events.
+    pub fn get_merger_count(&self) -> usize {
+        self.shard_count.div_ceil(2).max(2)
+    }
+
     pub fn get_confirmation(&self) -> Confirmation {
         *self.directory_confirmation.lock()
     }

@@ -1,4 +1,4 @@
-//! The new events of one step of the router, which all shards share.
+//! The new events of one step of a merger, which all shards share.
 //!
 //! Memory that one thread allocates and another frees a second later is in no cache, and an edge of a
 //! large network gets few deliveries out of each event. So a batch shares its allocations and messages.

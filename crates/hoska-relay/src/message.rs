@@ -1,6 +1,6 @@
 //! The messages between the components of one relay. Each pair of components keeps their order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use hoska_wire::{
     WrapHint,
 };
 
+use crate::edge::merger::MergerBatch;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::event_batch::EventBatch;
 use crate::fragments::UploadKey;
@@ -55,6 +56,7 @@ pub(crate) struct PeerRequest {
 /// A message with its destination.
 pub(crate) enum Message {
     Router(RouterInput),
+    Merger(usize, MergerBatch),
     Shard(usize, ShardInput),
     Replica(ReplicaInput),
     Reader(ReadJob),
@@ -93,7 +95,12 @@ pub(crate) enum RouterInput {
         write_lag: Duration,
     },
 
+    // From a merger.
+    /// These have not pushed a message that another replica has announced.
+    LatePushers(BTreeSet<RelayId>),
+
     // From the replica and the readers.
+    /// Also from a merger.
     Send(Peer, PeerFrame),
     SendCopyReport(Peer, Box<CopyReport>),
     /// The new value of [`crate::protocol::Watermark::unconfirmed`] for one peer. It precedes the
@@ -189,7 +196,7 @@ pub(crate) enum ShardInput {
         is_watched: bool,
     },
     Response(ConnectionKey, RelayFrame),
-    /// The router has dropped inputs of these topics while the shard was stalled.
+    /// A merger has dropped inputs of these topics while the shard was stalled.
     Skipped(Vec<Topic>),
     /// A receipt or a refusal. `released_cost` is nonzero once for each publish.
     PublishResponse {

@@ -12,6 +12,7 @@ use crate::admin::RelayStatus;
 use crate::config::Limits;
 use crate::context::Context;
 use crate::edge::Shard;
+use crate::edge::merger::Merger;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OUTPUT_CHUNK_LENGTH, OutputState, Time, Traffic, UplinkDelays,
 };
@@ -32,6 +33,7 @@ pub struct Relay {
     topology: Arc<Topology>,
     store: Store,
     shard: Shard,
+    mergers: Vec<Merger>,
     router: Router,
     replica: Replica,
     /// Inputs wait here during a commit, as they do in the mailbox of the replica's thread.
@@ -85,6 +87,9 @@ impl Relay {
         let replica = Replica::open(context.clone(), topology.clone(), store.clone(), now)?;
         Ok(Self {
             shard: Shard::new(context.clone(), 0, topology.clone(), now),
+            mergers: (0..context.get_merger_count())
+                .map(|_| Merger::new(context.clone()))
+                .collect(),
             router: Router::new(context.clone(), topology.clone(), replica.get_transfer(), now),
             replica,
             replica_inputs: Vec::new(),
@@ -187,6 +192,10 @@ impl Relay {
             for message in std::mem::take(&mut messages) {
                 match message {
                     Message::Router(input) => self.router.handle_input(input, now),
+                    Message::Merger(index, batch) => {
+                        self.mergers[index].handle_batch(batch);
+                        messages.append(self.mergers[index].messages());
+                    }
                     Message::Shard(_, input) => self.shard.handle_input(input, now),
                     Message::Replica(input) => self.replica_inputs.push(input),
                     Message::Reader(job) => reader::run_job(&self.store, job, &mut messages)?,

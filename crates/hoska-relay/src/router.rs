@@ -4,14 +4,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hoska_wire::RelayId;
+use hoska_wire::placement::get_partition;
 use hoska_wire::signature::PublicKey;
+use hoska_wire::{RelayId, Topic};
 
 use crate::context::Context;
 use crate::edge::Coordinator;
+use crate::edge::merger::MergerInput;
 use crate::endpoint::{
     ConnectionKey, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic, UplinkDelays,
 };
+use crate::event_batch::Arena;
 use crate::leases::Leases;
 use crate::message::{Message, Peer, PeerRequest, ReplicaInput, RouterInput, ShardInput};
 use crate::peers::{PeerEvent, Peers, Received};
@@ -27,6 +30,7 @@ pub(crate) struct Router {
     edge: Coordinator,
     replica: ReplicaServer,
     leases: Leases,
+    arena: Arena,
     next_tick: Time,
 }
 
@@ -41,11 +45,12 @@ impl Router {
         let mut router = Self {
             io: Io {
                 peers: Peers::new(context.clone(), topology.clone(), now),
-                workers: Workers::new(context.shard_count),
+                workers: Workers::new(context.shard_count, context.get_merger_count()),
             },
             edge: Coordinator::new(context.clone()),
             leases: Leases::new(topology.clone()),
             replica: ReplicaServer::new(context.clone(), topology, transfer, now),
+            arena: Arena::default(),
             next_tick: now,
             context,
         };
@@ -117,6 +122,9 @@ impl Router {
 
     fn handle_frame(&mut self, peer: Peer, frame: PeerFrame, now: Time) {
         let Self { io, edge, replica, .. } = self;
+        let merge = |io: &mut Io, topic: Topic, input| {
+            io.workers.send_to_merger(get_partition(&topic), input, now)
+        };
         match frame {
             // `Peers` handles these itself.
             PeerFrame::Directory { .. }
@@ -133,14 +141,25 @@ impl Router {
             PeerFrame::Answer { request_id, result } => {
                 edge.handle_answer(io, peer, request_id, result, now)
             }
-            PeerFrame::Push { topic, events } => edge.handle_push(io, peer, topic, events, now),
-            PeerFrame::Announce(events) => edge.handle_announcement(io, peer, events, now),
-            PeerFrame::Resend { topic, id, envelope } => {
-                edge.handle_resend(io, peer, topic, id, envelope, now)
+            PeerFrame::Push { topic, events } => {
+                for (id, envelope) in events {
+                    let envelope = self.arena.store(envelope);
+                    merge(io, topic, MergerInput::Push { replica: peer, topic, id, envelope });
+                }
             }
-            PeerFrame::Digest { topic, digest } => edge.record_digest(peer, topic, digest, now),
+            PeerFrame::Announce(events) => {
+                for (topic, id) in events {
+                    merge(io, topic, MergerInput::Announce { replica: peer, topic, id });
+                }
+            }
+            PeerFrame::Resend { topic, id, envelope } => {
+                merge(io, topic, MergerInput::Resend { replica: peer, topic, id, envelope })
+            }
+            PeerFrame::Digest { topic, digest } => {
+                merge(io, topic, MergerInput::Digest { replica: peer, topic, digest })
+            }
             PeerFrame::PushBroadcast { topic, payload } => {
-                edge.fan_out_broadcast(io, topic, payload, now)
+                merge(io, topic, MergerInput::Broadcast { topic, payload })
             }
             PeerFrame::RequestUpload { request_id, key } => {
                 edge.serve_upload(io, peer, request_id, key, now)
@@ -222,11 +241,11 @@ impl Endpoint for Router {
         match input {
             RouterInput::Subscribe { shard, topics } => {
                 self.leases.subscribe_shard(io, shard, &topics);
-                edge.subscribe_shard(io, shard, topics, now)
+                edge.set_subscribed(io, shard, topics, true, now)
             }
             RouterInput::Unsubscribe { shard, topics } => {
                 self.leases.unsubscribe_shard(io, shard, &topics);
-                edge.unsubscribe_shard(io, shard, topics)
+                edge.set_subscribed(io, shard, topics, false, now)
             }
             RouterInput::Publish(publish) => edge.start_publish(io, publish, now),
             RouterInput::Query(query) => edge.start_query(io, query, now),
@@ -237,6 +256,8 @@ impl Endpoint for Router {
             RouterInput::ShardProbed { shard, write_lag } => {
                 edge.finish_shard_probe(io, shard, write_lag, now)
             }
+
+            RouterInput::LatePushers(relays) => edge.update_penalties(io, &relays, now),
 
             RouterInput::Send(peer, frame) => io.peers.send_frame(peer, frame),
             RouterInput::SendCopyReport(peer, report) => {

@@ -1,13 +1,12 @@
 //! The router's messages to the other threads. Probes through their queues measure how far the
 //! shards and the replica are behind.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_wire::Envelope;
+use hoska_wire::placement::Partition;
 
+use crate::edge::merger::{MergerBatch, MergerInput, get_merger_index};
 use crate::endpoint::Time;
-use crate::event_batch::EventBatch;
 use crate::message::{Message, ReadJob, ReplicaInput, ShardInput};
 use crate::peers::Peers;
 
@@ -57,20 +56,16 @@ pub(crate) struct Io {
 pub(crate) struct Workers {
     shards: Vec<ShardProbe>,
     replica: Probe,
-    /// The events that follow `messages`.
-    batch: EventBatch,
+    /// The inputs that each merger has not been sent yet.
+    merger_batches: Vec<MergerBatch>,
     messages: Vec<Message>,
 }
 
 impl Workers {
-    pub fn new(shard_count: usize) -> Self {
+    pub fn new(shard_count: usize, merger_count: usize) -> Self {
         let shards = vec![ShardProbe::default(); shard_count];
-        Self {
-            shards,
-            replica: Probe::default(),
-            batch: EventBatch::default(),
-            messages: Vec::new(),
-        }
+        let merger_batches = (0..merger_count).map(|_| MergerBatch::default()).collect();
+        Self { shards, replica: Probe::default(), merger_batches, messages: Vec::new() }
     }
 
     pub fn shard_count(&self) -> usize {
@@ -78,41 +73,31 @@ impl Workers {
     }
 
     pub fn messages(&mut self) -> &mut Vec<Message> {
-        self.send_batch();
+        let batches = self.merger_batches.iter_mut().enumerate().filter(|it| it.1.length() > 0);
+        let to_message = |(index, batch)| Message::Merger(index, std::mem::take(batch));
+        self.messages.extend(batches.map(to_message));
         &mut self.messages
     }
 
-    /// Sends `envelope` to each shard that has a bit in `shards`, unless that is stalled.
-    pub fn send_event(&mut self, envelope: Envelope, shards: u64, now: Time) {
-        if shards != 0 {
-            self.batch.push(envelope, shards, now);
+    pub fn send_to_merger(&mut self, partition: Partition, input: MergerInput, now: Time) {
+        if !matches!(input, MergerInput::Announce { .. }) {
+            self.shards.iter_mut().for_each(|shard| shard.probe.has_work = true);
         }
+        let index = get_merger_index(partition, self.merger_batches.len());
+        self.merger_batches[index].push(input, now);
     }
 
-    fn send_batch(&mut self) {
-        if self.batch.count_events() > 0 {
-            let batch = Arc::new(std::mem::take(&mut self.batch));
-            for shard in (0..self.shards.len()).filter(|index| batch.shards >> index & 1 == 1) {
-                self.send_unless_stalled(shard, ShardInput::Deliver(batch.clone()));
-            }
-        }
+    pub fn send_to_mergers(&mut self, build_input: impl Fn() -> MergerInput, now: Time) {
+        self.merger_batches.iter_mut().for_each(|batch| batch.push(build_input(), now));
     }
 
     pub fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
-        self.send_batch();
         self.shards[shard].probe.has_work = true;
         self.messages.push(Message::Shard(shard, input));
     }
 
     pub fn send_to_shards(&mut self, build_input: impl Fn() -> ShardInput) {
         (0..self.shards.len()).for_each(|shard| self.send_to_shard(shard, build_input()));
-    }
-
-    /// Drops `input` if the shard is stalled. Its subscribers are told when it recovers.
-    pub fn send_unless_stalled(&mut self, shard: usize, input: ShardInput) {
-        if !self.shards[shard].is_stalled {
-            self.send_to_shard(shard, input);
-        }
     }
 
     pub fn send_to_replica(&mut self, input: ReplicaInput) {
@@ -138,9 +123,12 @@ impl Workers {
     }
 
     pub fn send_probes(&mut self, now: Time) {
-        self.send_batch();
         for (index, shard) in self.shards.iter_mut().enumerate() {
-            shard.is_stalled |= shard.probe.get_age(now) > SHARD_STALL_TIMEOUT;
+            if !shard.is_stalled && shard.probe.get_age(now) > SHARD_STALL_TIMEOUT {
+                shard.is_stalled = true;
+                let batches = self.merger_batches.iter_mut();
+                batches.for_each(|batch| batch.push(MergerInput::ShardStalled(index), now));
+            }
             shard.probe.has_work |= shard.last_lag > MAX_FAN_OUT_LAG;
             if shard.probe.try_start(now) {
                 self.messages.push(Message::Shard(index, ShardInput::Probe));
@@ -151,16 +139,14 @@ impl Workers {
         }
     }
 
-    /// Returns the shard's lag, and whether inputs for it were dropped.
-    pub fn finish_shard_probe(
-        &mut self,
-        index: usize,
-        write_lag: Duration,
-        now: Time,
-    ) -> (Duration, bool) {
+    /// Returns the shard's lag.
+    pub fn finish_shard_probe(&mut self, index: usize, write_lag: Duration, now: Time) -> Duration {
         let shard = &mut self.shards[index];
         shard.last_lag = shard.probe.get_age(now) + write_lag;
         shard.probe.sent_at = None;
-        (shard.last_lag, std::mem::take(&mut shard.is_stalled))
+        if std::mem::take(&mut shard.is_stalled) {
+            self.send_to_mergers(|| MergerInput::ShardRecovered(index), now);
+        }
+        self.shards[index].last_lag
     }
 }

@@ -1,12 +1,13 @@
 //! The side of a relay that serves devices. Each [`Shard`] has a share of their connections, and
 //! shares only quotas and fragments, so it runs on a thread. The [`Coordinator`] connects all
-//! shards to the replicas.
+//! shards to the replicas, whose pushes reach them through the [mergers](merger).
 
 mod capacity;
 mod coordinator;
 mod fan_out;
 mod fragments;
 mod leases;
+pub(crate) mod merger;
 mod outbox;
 mod output;
 mod page_queue;

@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::event_loop::{Command, EventLoop, Mailbox};
 use super::mailbox::BlockingMailbox;
+use super::merger_queue::MergerQueue;
 use super::read_queue::ReadQueue;
 use super::uplink::{Uplink, UplinkWindow};
 use crate::edge::Shard;
@@ -24,6 +25,7 @@ pub(super) struct Mailboxes {
     pub started_at: Instant,
     pub uplink: Uplink,
     pub router: Mailbox<RouterInput>,
+    pub mergers: Vec<MergerQueue>,
     pub shards: Vec<Mailbox<ShardInput>>,
     pub replica: BlockingMailbox<ReplicaInput>,
     pub readers: ReadQueue,
@@ -68,10 +70,14 @@ impl Dispatcher {
         if messages.is_empty() {
             return;
         }
-        let mailboxes = &self.mailboxes;
+        let (mailboxes, mut due_mergers) = (&self.mailboxes, 0u64);
         for message in messages.drain(..) {
             match message {
                 Message::Router(input) => self.router.push(Command::Input(input)),
+                Message::Merger(index, batch) => {
+                    let is_due = mailboxes.mergers[index].send(batch, self.has_spare_capacity);
+                    due_mergers |= u64::from(is_due) << index;
+                }
                 Message::Shard(index, input) => self.shards[index].push(Command::Input(input)),
                 Message::Replica(input) => self.replica.push(input),
                 Message::Reader(job) => mailboxes.readers.send(job),
@@ -101,6 +107,13 @@ impl Dispatcher {
                 self.due_shards.push(index);
             }
         }
+        for index in (0..mailboxes.mergers.len()).filter(|index| due_mergers >> index & 1 == 1) {
+            self.run_merger(index);
+        }
+    }
+
+    pub fn run_merger(&mut self, index: usize) {
+        self.mailboxes.clone().mergers[index].run_batches(|messages| self.dispatch(messages));
     }
 
     /// Does the work of the waiting shards that [`Self::dispatch`] has not woken. A wake-up costs more

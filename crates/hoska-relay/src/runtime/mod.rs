@@ -11,6 +11,7 @@ mod instances;
 mod link_queues;
 mod load_meter;
 mod mailbox;
+mod merger_queue;
 mod operator;
 mod pacer;
 mod push;

@@ -11,11 +11,13 @@ use super::ServeError;
 use super::dispatch::{Dispatcher, Mailboxes};
 use super::event_loop::{self, Command, EventLoop};
 use super::mailbox::BlockingMailbox;
+use super::merger_queue::MergerQueue;
 use super::read_queue::{READER_COUNT, ReadQueue};
 use super::uplink::Uplink;
 use super::watchdog::{StepTimer, Watchdog};
 use crate::context::Context;
 use crate::edge::Shard;
+use crate::edge::merger::Merger;
 use crate::endpoint::Time;
 use crate::reader;
 use crate::replication::Replica;
@@ -33,7 +35,8 @@ pub(super) struct Threads {
     pub mailboxes: Arc<Mailboxes>,
     shards: Outcomes,
     router: Outcomes,
-    storage: Outcomes,
+    /// The mergers, the replica and the readers.
+    workers: Outcomes,
 }
 
 impl Threads {
@@ -52,6 +55,10 @@ impl Threads {
             started_at: Instant::now(),
             uplink: Uplink::new(&context.metrics),
             router: router_poll.1.clone(),
+            mergers: Vec::from_iter(
+                (0..context.get_merger_count())
+                    .map(|_| MergerQueue::new(Merger::new(context.clone()))),
+            ),
             shards: shard_polls.iter().map(|(_, mailbox)| mailbox.clone()).collect(),
             replica: BlockingMailbox::new(),
             readers: ReadQueue::default(),
@@ -59,8 +66,8 @@ impl Threads {
             dials,
         });
         let create_dispatcher = || Dispatcher::new(&mailboxes);
-        let (shards, router, storage) = Default::default();
-        let mut threads = Self { mailboxes: mailboxes.clone(), shards, router, storage };
+        let (shards, router, workers) = Default::default();
+        let mut threads = Self { mailboxes: mailboxes.clone(), shards, router, workers };
 
         let mut router_dispatcher = create_dispatcher();
         for (index, (poll, mailbox)) in shard_polls.into_iter().enumerate() {
@@ -80,13 +87,23 @@ impl Threads {
         spawn_thread(&mut threads.router, "relay-router", watchdog, move |timer| {
             EventLoop::run(&event_loop, poll, timer).map_err(ServeError::Runtime)
         })?;
+        for index in 0..mailboxes.mergers.len() {
+            let mut dispatcher = create_dispatcher();
+            spawn_thread(&mut threads.workers, "relay-merger", watchdog, move |timer| {
+                while dispatcher.mailboxes().mergers[index].wait_for_batch() {
+                    let _step = timer.start_step();
+                    dispatcher.run_merger(index);
+                }
+                Ok(())
+            })?;
+        }
         let dispatcher = create_dispatcher();
-        spawn_thread(&mut threads.storage, "relay-holder", watchdog, |timer| {
+        spawn_thread(&mut threads.workers, "relay-holder", watchdog, |timer| {
             run_replica(replica, dispatcher, timer)
         })?;
         for _ in 0..READER_COUNT {
             let (store, dispatcher) = (store.clone(), create_dispatcher());
-            spawn_thread(&mut threads.storage, "relay-reader", watchdog, move |timer| {
+            spawn_thread(&mut threads.workers, "relay-reader", watchdog, move |timer| {
                 run_reader(&store, dispatcher, timer)
             })?;
         }
@@ -98,7 +115,7 @@ impl Threads {
         let outcome = tokio::select! {
             outcome = self.shards.join_next() => outcome,
             outcome = self.router.join_next() => outcome,
-            outcome = self.storage.join_next() => outcome,
+            outcome = self.workers.join_next() => outcome,
         };
         outcome.and_then(Result::ok).and_then(Result::err).unwrap_or(ServeError::Panic)
     }
@@ -110,9 +127,9 @@ impl Threads {
         let mut outcomes = std::mem::take(&mut self.shards).join_all().await;
         self.mailboxes.router.send(Command::Shutdown);
         outcomes.extend(std::mem::take(&mut self.router).join_all().await);
-        let storage = std::mem::take(&mut self.storage);
+        let workers = std::mem::take(&mut self.workers);
         drop(self);
-        outcomes.into_iter().chain(storage.join_all().await).collect()
+        outcomes.into_iter().chain(workers.join_all().await).collect()
     }
 }
 
@@ -120,6 +137,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.mailboxes.shards.iter().for_each(|shard| shard.send(Command::Shutdown));
         self.mailboxes.router.send(Command::Shutdown);
+        self.mailboxes.mergers.iter().for_each(MergerQueue::close);
         self.mailboxes.replica.close();
         self.mailboxes.readers.close();
     }

@@ -1,11 +1,6 @@
 //! The part of an edge that faces the replicas. It sends the requests of the shards' devices to
-//! the replicas of their topics, and merges what those push into one stream for the shards.
+//! the replicas of their topics, and keeps the edge subscribed there.
 
-mod checkpoints;
-mod delivery;
-mod digest_tracker;
-mod in_flight;
-mod missing_messages;
 mod outages;
 mod publish;
 mod pushers;
@@ -17,16 +12,13 @@ mod routes;
 mod subscriptions;
 mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hoska_wire::{Digest, Topic};
+use hoska_wire::Topic;
 
-use self::checkpoints::DigestTrackers;
-use self::delivery::Deliveries;
-use self::missing_messages::MissingMessages;
 use self::publish::Publishes;
 use self::pushers::Pushers;
 use self::query::PendingQuery;
@@ -36,10 +28,11 @@ use self::route_inputs::RouteInputs;
 use self::routes::Route;
 use self::uploads::PendingCopy;
 use crate::context::Context;
+use crate::edge::merger::MergerInput;
 use crate::endpoint::Time;
-use crate::message::{Peer, ShardInput};
 use crate::partition_set::{PartitionSet, iter_partitions};
 use crate::protocol::{PeerFrame, PeerRequestId};
+use crate::store::TopicCursor;
 use crate::workers::Io;
 
 pub(crate) struct Coordinator {
@@ -51,9 +44,8 @@ pub(crate) struct Coordinator {
     fallback_partitions: PartitionSet,
     reports: Reports,
     pushers: Pushers,
-    deliveries: Deliveries,
-    missing_messages: MissingMessages,
-    trackers: DigestTrackers,
+    /// The followed topics, each with one bit for each shard that has a subscriber.
+    topics: BTreeMap<TopicCursor, u64>,
     publishes: Publishes,
     queries: BTreeMap<PeerRequestId, PendingQuery>,
     upload_copies: BTreeMap<PeerRequestId, PendingCopy>,
@@ -69,10 +61,8 @@ impl Coordinator {
             route_inputs: RouteInputs::default(),
             fallback_partitions: PartitionSet::ALL,
             reports: Reports::default(),
-            pushers: Pushers::new(),
-            deliveries: Deliveries::default(),
-            missing_messages: MissingMessages::default(),
-            trackers: DigestTrackers::default(),
+            pushers: Pushers::default(),
+            topics: BTreeMap::new(),
             publishes: Publishes::default(),
             queries: BTreeMap::new(),
             upload_copies: BTreeMap::new(),
@@ -87,9 +77,8 @@ impl Coordinator {
             self.report_unreachable_relays(io, now);
         }
         self.update_degradation(io, now);
-        self.deliveries.remove_expired(now);
-        self.request_overdue_messages(io, now);
-        self.send_checkpoints(io, now);
+        self.update_penalties(io, &BTreeSet::new(), now);
+        io.workers.send_to_mergers(|| MergerInput::Tick, now);
         self.expire_upload_copies(io, now);
         self.advance_publishes(io, now);
         self.advance_queries(io, now);
@@ -105,18 +94,9 @@ impl Coordinator {
         io.peers.send_to_all(replicas, PeerFrame::Broadcast { topic, payload });
     }
 
-    pub fn record_digest(&mut self, replica: Peer, topic: Topic, digest: Digest, now: Time) {
-        self.trackers.edit(topic, |tracker| tracker.record_digest(replica, digest, now));
-    }
-
-    /// Handles the response to a probe. A shard that was stalled has missed deliveries.
     pub fn finish_shard_probe(&self, io: &mut Io, shard: usize, write_lag: Duration, now: Time) {
-        let (lag, was_stalled) = io.workers.finish_shard_probe(shard, write_lag, now);
+        let lag = io.workers.finish_shard_probe(shard, write_lag, now);
         self.context.metrics.fan_out_lag_seconds.observe(lag.as_secs_f64());
-        if was_stalled {
-            let topics = self.deliveries.iter_topics().collect();
-            io.workers.send_to_shard(shard, ShardInput::Skipped(topics));
-        }
     }
 
     fn allocate_request_id(&mut self) -> PeerRequestId {

@@ -5,49 +5,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOr;
 use std::time::Duration;
 
-use hoska_wire::placement::get_partition;
+use hoska_wire::placement::Partition;
 use hoska_wire::{RelayId, Topic};
 
 use super::Coordinator;
 use super::routes::RouteReplica;
+use crate::edge::merger::{MergerInput, MergerRoute};
 use crate::endpoint::Time;
 use crate::message::Peer;
-use crate::partition_set::{PartitionSet, iter_partitions};
+use crate::partition_set::PartitionSet;
 use crate::protocol::PeerFrame;
 use crate::workers::Io;
 
 /// A pusher that was late is avoided for this long.
 const PENALTY_PERIOD: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(super) struct Pushers {
-    /// Indexed by partition. With `None`, every replica of the route pushes.
-    by_partition: Vec<Option<Peer>>,
     /// The last [`PeerFrame::AnnounceOnly`] of each link, unless that was empty.
     announced_partitions: BTreeMap<Peer, PartitionSet>,
     penalty_end_times: BTreeMap<RelayId, Time>,
 }
 
-impl Pushers {
-    pub fn new() -> Self {
-        let (announced_partitions, penalty_end_times) = Default::default();
-        let by_partition = iter_partitions().map(|_| None).collect();
-        Self { by_partition, announced_partitions, penalty_end_times }
-    }
-
-    /// Returns the only replica that pushes the messages of `topic`, or `None` if all do.
-    pub fn find_pusher(&self, topic: &Topic) -> Option<Peer> {
-        self.by_partition[usize::from(get_partition(topic))]
-    }
-}
-
 impl Coordinator {
     /// Avoids `late_pushers` from now on, and returns to those whose penalties have ended.
-    pub(super) fn update_penalties(
-        &mut self,
-        io: &mut Io,
-        late_pushers: &BTreeSet<RelayId>,
-        now: Time,
-    ) {
+    pub fn update_penalties(&mut self, io: &mut Io, late_pushers: &BTreeSet<RelayId>, now: Time) {
         let end_times = &mut self.pushers.penalty_end_times;
         let ended = end_times.extract_if(.., |_, time| *time <= now).map(|(id, _)| id);
         let ids = ended.chain(late_pushers.iter().copied());
@@ -55,12 +37,19 @@ impl Coordinator {
             ids.map(|id| io.peers.topology().get_roles(&id).primary).reduce(BitOr::bitor);
         end_times.extend(late_pushers.iter().map(|id| (*id, now + PENALTY_PERIOD)));
         if let Some(partitions) = partitions {
-            self.select_pushers(io, partitions, now);
+            self.select_pushers(io, partitions, BTreeMap::new(), now);
         }
     }
 
-    /// Selects the pushers of `partitions`, and tells each replica of its changes.
-    pub(super) fn select_pushers(&mut self, io: &mut Io, partitions: PartitionSet, now: Time) {
+    /// Selects the pushers of `partitions`, and tells each replica and merger of its changes.
+    /// `changed_topics` has those of each partition with a new route.
+    pub(super) fn select_pushers(
+        &mut self,
+        io: &mut Io,
+        partitions: PartitionSet,
+        mut changed_topics: BTreeMap<Partition, Vec<Topic>>,
+        now: Time,
+    ) {
         let (own_id, directory) = (self.context.id, io.peers.topology().directory());
         let zone = directory.find_relay(&own_id).map(|relay| &relay.zone);
         let same_zone_relays = directory.relays.iter().filter(|relay| Some(&relay.zone) == zone);
@@ -80,7 +69,12 @@ impl Coordinator {
             // The replicas of such a route get different events.
             let replicas = if route.depends_on_one_primary() { &[] } else { route.replicas() };
             let pusher = replicas.iter().min_by_key(to_preference).map(|replica| replica.peer);
-            self.pushers.by_partition[usize::from(partition)] = pusher;
+            let input = MergerInput::Route {
+                partition,
+                route: MergerRoute { replicas: route.list_statuses(&io.peers, partition), pusher },
+                changed_topics: changed_topics.remove(&partition).unwrap_or_default(),
+            };
+            io.workers.send_to_merger(partition, input, now);
             for peer in replicas.iter().map(|replica| replica.peer) {
                 if Some(peer) != pusher && peer.link.is_some() {
                     selections.entry(peer).or_default().insert(partition);
@@ -96,6 +90,8 @@ impl Coordinator {
             }
             !announced.is_empty()
         });
-        self.request_from_new_pushers(io, now);
+        let build_input =
+            || MergerInput::RoutesUpdated { suspected_relays: io.peers.suspected_relays().clone() };
+        io.workers.send_to_mergers(build_input, now);
     }
 }

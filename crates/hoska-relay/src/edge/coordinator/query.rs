@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::frame::{Refusal, RelayFrame, Replica};
+use hoska_wire::placement::get_partition;
 use hoska_wire::query::Query;
 
 use super::Coordinator;
 use super::routes::RouteReplica;
+use crate::edge::merger::{Comparison, MergerInput};
 use crate::endpoint::Time;
 use crate::message::{DeviceQuery, Peer, ShardInput};
 use crate::protocol::{PeerFrame, PeerRequestId, ReplicaAnswer};
@@ -54,12 +56,11 @@ impl Coordinator {
         match result {
             _ if !query.pending_replicas.contains(&peer) => {}
             Ok(mut answer) => {
-                self.trackers.record_answer(query.request.topic, peer);
                 self.root_cache.record_response(&query.request, peer, Some(&answer.answer), now);
                 if self.get_route(&query.request.topic).depends_on_one_primary() {
                     answer.coverage.completeness = Completeness::Partial;
                 }
-                return self.respond_to_query(io, &query.request, Ok((peer, answer)));
+                return respond_to_query(io, &query.request, Ok((peer, answer)), Some(peer), now);
             }
             Err(refusal) => {
                 self.root_cache.record_response(&query.request, peer, None, now);
@@ -101,7 +102,7 @@ impl Coordinator {
                 let coverage =
                     Coverage { completeness: Completeness::Complete, ..Coverage::default() };
                 let answer = ReplicaAnswer { coverage, retention_watermark: 0, answer };
-                return self.respond_to_query(io, &query.request, Ok((peer, answer)));
+                return respond_to_query(io, &query.request, Ok((peer, answer)), None, now);
             }
             if self.root_cache.is_loading(&query.request, peer, query.started_at) {
                 // The next tick looks again.
@@ -111,11 +112,8 @@ impl Coordinator {
             self.forward_query(io, request_id, &mut query, peer, now);
         }
         if is_expired || (query.pending_replicas.is_empty() && !io.peers.is_starting()) {
-            self.respond_to_query(
-                io,
-                &query.request,
-                Err(query.last_refusal.unwrap_or(UNAVAILABLE)),
-            );
+            let refusal = query.last_refusal.unwrap_or(UNAVAILABLE);
+            respond_to_query(io, &query.request, Err(refusal), None, now);
         } else {
             self.queries.insert(request_id, query);
         }
@@ -129,9 +127,11 @@ impl Coordinator {
         replica: Peer,
         now: Time,
     ) {
-        let DeviceQuery { topic, wrap_hint, requester, .. } = query.request;
+        let DeviceQuery { client, topic, wrap_hint, requester, known_version, .. } = query.request;
         if let Query::Compare(_) = query.request.query {
-            self.complete_comparison(io, &query.request, replica);
+            let input =
+                MergerInput::Comparison(Comparison { client, topic, replica, known_version });
+            io.workers.send_to_merger(get_partition(&topic), input, now);
         }
         self.root_cache.record_query(&query.request, replica, now);
         query.tried_replicas.push(replica);
@@ -171,28 +171,32 @@ impl Coordinator {
         let best = replicas.iter().enumerate().filter(is_candidate).min_by_key(to_preference);
         best.map(|(_, replica)| replica.peer)
     }
+}
 
-    fn respond_to_query(
-        &mut self,
-        io: &mut Io,
-        request: &DeviceQuery,
-        result: Result<(Peer, ReplicaAnswer), Refusal>,
-    ) {
-        let request_id = request.request_id;
-        let frame = match result {
-            Ok((peer, ReplicaAnswer { coverage, retention_watermark, answer })) => {
-                let replica = Some(peer.id).filter(|id| request.replica != Replica::Exactly(*id));
-                RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer }
-            }
-            Err(refusal) => RelayFrame::Refused { request_id, refusal },
-        };
-        let (connection, released_cost) = (request.client.connection, request.cost);
-        let input = ShardInput::QueryResponse {
-            connection,
-            requester: request.requester,
-            frame,
-            released_cost,
-        };
-        io.workers.send_to_shard(request.client.shard, input);
-    }
+/// `source` is the replica whose answer has just arrived.
+fn respond_to_query(
+    io: &mut Io,
+    request: &DeviceQuery,
+    result: Result<(Peer, ReplicaAnswer), Refusal>,
+    source: Option<Peer>,
+    now: Time,
+) {
+    let request_id = request.request_id;
+    let frame = match result {
+        Ok((peer, ReplicaAnswer { coverage, retention_watermark, answer })) => {
+            let replica = Some(peer.id).filter(|id| request.replica != Replica::Exactly(*id));
+            RelayFrame::Answer { request_id, replica, coverage, retention_watermark, answer }
+        }
+        Err(refusal) => RelayFrame::Refused { request_id, refusal },
+    };
+    let (connection, released_cost) = (request.client.connection, request.cost);
+    let input = ShardInput::QueryResponse {
+        connection,
+        requester: request.requester,
+        frame,
+        released_cost,
+    };
+    let (topic, shard) = (request.topic, request.client.shard);
+    let input = MergerInput::Response { topic, replica: source, shard, input: input.into() };
+    io.workers.send_to_merger(get_partition(&topic), input, now);
 }

@@ -1,11 +1,13 @@
 //! Chooses the replicas of each partition.
 
+use std::collections::BTreeMap;
+
 use hoska_wire::Topic;
 use hoska_wire::placement::{PRIMARY_COUNT, Partition, SAVED_RECEIPT_COUNT, get_partition};
 
 use super::Coordinator;
-use super::in_flight::Slot;
 use super::subscriptions::SubscriptionChanges;
+use crate::edge::merger::ReplicaStatus;
 use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::partition_set::iter_partitions;
@@ -80,9 +82,19 @@ impl Route {
         self.replicas.iter().any(|replica| replica.lacks_link)
     }
 
-    /// Returns where `peer` is among the replicas.
-    pub fn find_slot(&self, peer: Peer) -> Option<Slot> {
-        Slot::new(self.iter_peers().position(|other| other == peer)?, self.replicas.len())
+    /// Lists the replicas of this route of `partition` for its digest trackers.
+    pub fn list_statuses(&self, peers: &Peers, partition: Partition) -> Vec<(Peer, ReplicaStatus)> {
+        let is_degraded = self.iter_peers().any(|peer| {
+            peers.find_peer(&peer.id).is_none_or(|(_, state)| state.degraded.contains(partition))
+        });
+        let get_status = |replica: &RouteReplica| match replica.role {
+            _ if !replica.is_responsive => ReplicaStatus::Unreachable,
+            role if role != Role::FallbackReplica && !is_degraded => {
+                ReplicaStatus::Replicating { is_complete: role == Role::CompletePrimary }
+            }
+            _ => ReplicaStatus::Isolated,
+        };
+        self.replicas.iter().map(|replica| (replica.peer, get_status(replica))).collect()
     }
 
     pub fn contains(&self, peer: Peer) -> bool {
@@ -145,6 +157,7 @@ impl Coordinator {
 
     pub fn update_routes(&mut self, io: &mut Io, now: Time) {
         let mut subscription_changes = SubscriptionChanges::default();
+        let mut changed_topics = BTreeMap::new();
         let partitions =
             self.route_inputs.update(&io.peers) | std::mem::take(&mut self.fallback_partitions);
         for partition in partitions.iter() {
@@ -156,18 +169,16 @@ impl Coordinator {
             if route == *previous {
                 continue;
             }
-            let topics: Vec<Topic> = self.deliveries.iter_partition(partition).collect();
+            let topics = self.list_topics(partition);
             subscription_changes.move_topics(&topics, previous, &route);
-            for &topic in &topics {
-                self.trackers.edit(topic, |tracker| tracker.set_replicas(route.iter_peers(), now));
-            }
+            changed_topics.insert(partition, topics);
             self.routes[usize::from(partition)] = route;
         }
         debug_assert!(
             iter_partitions().map(|it| self.build_route(io, it)).eq(self.routes.iter().cloned()),
             "RouteInputs lacks an input of build_route"
         );
-        self.select_pushers(io, partitions, now);
+        self.select_pushers(io, partitions, changed_topics, now);
         self.send_subscription_changes(io, subscription_changes);
         self.report_unreachable_relays(io, now);
         self.advance_publishes(io, now);

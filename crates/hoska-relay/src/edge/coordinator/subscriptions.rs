@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use hoska_wire::Topic;
-use hoska_wire::placement::get_partition;
+use hoska_wire::placement::{Partition, get_partition};
 
 use super::Coordinator;
 use super::routes::Route;
+use crate::edge::merger::MergerInput;
 use crate::endpoint::Time;
 use crate::message::Peer;
 use crate::protocol::PeerFrame;
+use crate::store::{FIRST_TOPIC, LAST_TOPIC, to_topic_cursor};
 use crate::workers::Io;
 
 const MAX_TOPICS_PER_FRAME: usize = 8192;
@@ -34,28 +36,37 @@ impl SubscriptionChanges {
 }
 
 impl Coordinator {
-    pub fn subscribe_shard(&mut self, io: &mut Io, shard: usize, topics: Vec<Topic>, now: Time) {
-        let mut changes = SubscriptionChanges::default();
+    /// Records whether `shard` has a subscriber of each of `topics`.
+    pub fn set_subscribed(
+        &mut self,
+        io: &mut Io,
+        shard: usize,
+        topics: Vec<Topic>,
+        is_subscribed: bool,
+        now: Time,
+    ) {
+        let (mut changes, no_route) = (SubscriptionChanges::default(), Route::default());
         for topic in topics {
-            if self.deliveries.add_shard(topic, shard) {
-                let route = &self.routes[usize::from(get_partition(&topic))];
-                changes.move_topics(&[topic], &Route::default(), route);
-                self.trackers.add_topic(topic);
-                self.trackers.edit(topic, |tracker| tracker.set_replicas(route.iter_peers(), now));
+            let previous = self.topics.remove(&to_topic_cursor(topic)).unwrap_or(0);
+            let shards = previous & !(1 << shard) | u64::from(is_subscribed) << shard;
+            self.topics.extend((shards != 0).then_some((to_topic_cursor(topic), shards)));
+            if previous == 0 || shards == 0 {
+                let select_route =
+                    |shards| if shards == 0 { &no_route } else { self.get_route(&topic) };
+                changes.move_topics(&[topic], select_route(previous), select_route(shards));
             }
+            io.workers.send_to_merger(
+                get_partition(&topic),
+                MergerInput::Shards { topic, shards },
+                now,
+            );
         }
         self.send_subscription_changes(io, changes);
     }
 
-    pub fn unsubscribe_shard(&mut self, io: &mut Io, shard: usize, topics: Vec<Topic>) {
-        let mut changes = SubscriptionChanges::default();
-        for topic in topics {
-            if self.deliveries.remove_shard(topic, shard) {
-                self.trackers.remove_topic(topic);
-                changes.move_topics(&[topic], self.get_route(&topic), &Route::default());
-            }
-        }
-        self.send_subscription_changes(io, changes);
+    pub(super) fn list_topics(&self, partition: Partition) -> Vec<Topic> {
+        let range = (partition, FIRST_TOPIC)..=(partition, LAST_TOPIC);
+        self.topics.range(range).map(|((_, topic), _)| *topic).collect()
     }
 
     pub(super) fn send_subscription_changes(&mut self, io: &mut Io, changes: SubscriptionChanges) {

@@ -30,7 +30,7 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(2);
 
 /// What the router knows about a replica apart from its events.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ReplicaStatus {
+pub(crate) enum ReplicaStatus {
     /// Devices cannot compare with it.
     Unreachable,
     /// It is a primary replica, and every primary replica hears every other one.

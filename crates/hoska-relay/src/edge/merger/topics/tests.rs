@@ -1,6 +1,7 @@
 //! Compares the trackers with and without the shortcut of [`InFlightEvents`].
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hoska_wire::Digest;
 use hoska_wire::signature::PublicKey;
@@ -16,10 +17,9 @@ fn to_peer(index: usize) -> Peer {
     Peer { id: PublicKey([index as u8; 32]), link: None }
 }
 
-fn add_topic(trackers: &mut DigestTrackers, topic: Topic, now: Time) {
-    trackers.add_topic(topic);
+fn add_topic(trackers: &mut Topics, topic: Topic, now: Time) {
+    trackers.set_shards(topic, 1, (0..REPLICA_COUNT).map(to_peer), now);
     trackers.edit(topic, |tracker| {
-        tracker.set_replicas((0..REPLICA_COUNT).map(to_peer), now);
         (0..REPLICA_COUNT)
             .for_each(|it| tracker.record_digest(to_peer(it), Digest::default(), now));
     });
@@ -31,7 +31,7 @@ fn trackers_report_the_same_as_if_they_saw_every_mention() {
     for seed in 0..3000 {
         let (mut rng, mut now) = (StdRng::seed_from_u64(seed), Time::ZERO);
         let topics = [1, 2].map(|byte| Topic([byte; 32]));
-        let mut both: [DigestTrackers; 2] = Default::default();
+        let mut both: [Topics; 2] = Default::default();
         for trackers in &mut both {
             topics.into_iter().for_each(|topic| add_topic(trackers, topic, now));
         }
@@ -59,7 +59,8 @@ fn trackers_report_the_same_as_if_they_saw_every_mention() {
                     (true, false) => Mention::OtherPush,
                     (false, _) => Mention::Announcement(&is_awaited),
                 };
-                let slot = Slot::new(index, REPLICA_COUNT).filter(|_| index < REPLICA_COUNT);
+                let slot = (index < REPLICA_COUNT)
+                    .then_some(Slot { index: index as u8, replica_count: REPLICA_COUNT as u8 });
                 assert_eq!(
                     both[0].record_mention((topic, id), (replica, slot), mention, now),
                     both[1].record_mention((topic, id), (replica, None), mention, now),
@@ -81,7 +82,7 @@ fn trackers_report_the_same_as_if_they_saw_every_mention() {
                     6 => {
                         digests[topic_index] = Default::default();
                         for trackers in &mut both {
-                            trackers.remove_topic(topic);
+                            trackers.set_shards(topic, 0, [].into_iter(), now);
                             add_topic(trackers, topic, now);
                         }
                     }

@@ -31,16 +31,9 @@ pub(super) enum Mention<'a> {
 /// The index of a replica in its route, and so in the trackers of that route.
 #[derive(Clone, Copy)]
 pub(super) struct Slot {
-    index: u8,
-    replica_count: u8,
-}
-
-impl Slot {
-    /// Returns `None` for a route that is too long for the masks.
-    pub fn new(index: usize, replica_count: usize) -> Option<Self> {
-        (replica_count <= u8::BITS as usize)
-            .then_some(Self { index: index as u8, replica_count: replica_count as u8 })
-    }
+    pub index: u8,
+    /// At most 8.
+    pub replica_count: u8,
 }
 
 #[derive(Debug, Default)]
