@@ -106,7 +106,8 @@ async fn run_benchmark(arguments: &Arguments) {
             .set_websocket_url(relay.id, Some(format!("{scheme}://{}", relay.address)))
             .unwrap();
     }
-    for index in 0..arguments.edges.unwrap_or(0) {
+    let edge_count = arguments.edges.unwrap_or(0);
+    for index in 0..edge_count {
         operator.drain_relay(operator.directory().relays[index].id).unwrap();
     }
     let relays: Vec<_> =
@@ -116,7 +117,8 @@ async fn run_benchmark(arguments: &Arguments) {
     let groups: Vec<Group> = (0..arguments.groups as u64).map(Group::new).collect();
     let mut publishers = Vec::new();
     for index in 0..MIN_PUBLISHER_COUNT.max(arguments.relays) {
-        publishers.push(connect_client(&operator, index % arguments.relays, &totals).await);
+        let relay = edge_count + index % (arguments.relays - edge_count);
+        publishers.push(connect_client(&operator, relay, &totals).await);
     }
     let mut receipt_count = 0;
     for groups in groups.chunks(GROUPS_PER_ROUND) {

@@ -1,7 +1,7 @@
 //! Starts and stops the threads of a relay's components.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hoska_wire::RelayId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -27,6 +27,9 @@ use crate::topology::Topology;
 
 /// The most inputs between two runs of the replica's timers.
 const REPLICA_BATCH_LENGTH: usize = 4096;
+
+/// A merger's thread runs only under load, and each of its steps wakes the shards.
+const MERGER_STEP_INTERVAL: Duration = Duration::from_millis(1);
 
 type Outcomes = JoinSet<Result<(), ServeError>>;
 
@@ -88,12 +91,9 @@ impl Threads {
             EventLoop::run(&event_loop, poll, timer).map_err(ServeError::Runtime)
         })?;
         for index in 0..mailboxes.mergers.len() {
-            let mut dispatcher = create_dispatcher();
+            let dispatcher = create_dispatcher();
             spawn_thread(&mut threads.workers, "relay-merger", watchdog, move |timer| {
-                while dispatcher.mailboxes().mergers[index].wait_for_batch() {
-                    let _step = timer.start_step();
-                    dispatcher.run_merger(index);
-                }
+                run_merger(index, dispatcher, timer);
                 Ok(())
             })?;
         }
@@ -154,6 +154,15 @@ fn spawn_thread(
     builder.spawn(move || drop(sender.send(run(&timer)))).map_err(ServeError::Runtime)?;
     outcomes.spawn(async { receiver.await.unwrap_or(Err(ServeError::Panic)) });
     Ok(())
+}
+
+fn run_merger(index: usize, mut dispatcher: Dispatcher, timer: &StepTimer) {
+    while dispatcher.mailboxes().mergers[index].wait_for_batch() {
+        let (start, step) = (Instant::now(), timer.start_step());
+        dispatcher.run_merger(index);
+        drop(step);
+        std::thread::sleep(MERGER_STEP_INTERVAL.saturating_sub(start.elapsed()));
+    }
 }
 
 /// Whatever arrives during one fsync shares the next, so group commit needs no timer.
