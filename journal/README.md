@@ -76,6 +76,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [membership-mishaps.md](membership-mishaps.md): An independent check of mishaps with devices
 - [membership-review.md](membership-review.md): An independent review of the membership rules
 - [membership-rules.md](membership-rules.md): Membership and key rules: counterexamples
+- [merger-threads.md](merger-threads.md): Taking the path of an event off the router
 - [merging-keys.md](merging-keys.md): A key after concurrent admissions
 - [message-verification.md](message-verification.md): Verifying messages
 - [missing-uploads.md](missing-uploads.md): Events that members have and relays lack

@@ -65,3 +65,66 @@ impl MergerQueue {
         self.is_nonempty.notify_all();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hoska_wire::Topic;
+    use hoska_wire::signature::SigningKey;
+
+    use super::*;
+    use crate::config::Limits;
+    use crate::context::Context;
+    use crate::edge::merger::MergerInput;
+    use crate::endpoint::Time;
+    use crate::message::ShardInput;
+
+    fn create_queue() -> MergerQueue {
+        let context = Context::new(SigningKey::from_seed(&[1; 32]), Limits::default(), 1);
+        MergerQueue::new(Merger::new(context))
+    }
+
+    /// The merger passes this on to the shard with the index `number`.
+    fn build_batch(number: usize) -> MergerBatch {
+        let (topic, input) = (Topic([0; 32]), ShardInput::Probe.into());
+        let mut batch = MergerBatch::default();
+        batch
+            .push(MergerInput::Response { topic, replica: None, shard: number, input }, Time::ZERO);
+        batch
+    }
+
+    #[test]
+    fn messages_keep_their_order_whichever_thread_runs_each_batch() {
+        let (queue, numbers) = (create_queue(), Mutex::new(Vec::new()));
+        let dispatch = |messages: &mut Vec<Message>| {
+            std::thread::yield_now();
+            numbers.lock().extend(messages.drain(..).filter_map(|message| match message {
+                Message::Shard(number, _) => Some(number),
+                _ => None,
+            }));
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while queue.wait_for_batch() {
+                    queue.run_batches(dispatch);
+                }
+            });
+            for number in 0..3000 {
+                if queue.send(build_batch(number), number % 7 > 0) {
+                    queue.run_batches(dispatch);
+                }
+            }
+            queue.run_batches(dispatch);
+            queue.close();
+        });
+        assert!(numbers.into_inner().into_iter().eq(0..3000));
+    }
+
+    #[test]
+    fn busy_sender_gets_the_work_only_once_the_queue_is_full() {
+        let queue = create_queue();
+        let count = (0..).take_while(|number| !queue.send(build_batch(*number), false)).count();
+        assert_eq!(count, MAX_QUEUE_LENGTH / build_batch(0).length());
+        queue.run_batches(|messages| assert_eq!(messages.drain(..).count(), count + 1));
+        assert!(queue.send(build_batch(0), true));
+    }
+}
