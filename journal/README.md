@@ -46,6 +46,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [digests-or-cursors.md](digests-or-cursors.md): Catch-up by digests instead of per-home cursors
 - [duplicate-relays.md](duplicate-relays.md): Two processes with one relay's key
 - [end-of-a-hold.md](end-of-a-hold.md): The end of a hold, and restorations by excluded admins
+- [enrollment.md](enrollment.md): Enrollment by one link
 - [event-format.md](event-format.md): The event format
 - [failover-after-leases.md](failover-after-leases.md): Failover after leases and takeovers
 - [failover-after-replica-sets.md](failover-after-replica-sets.md): Failover with replica sets, before leases

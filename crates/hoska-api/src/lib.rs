@@ -8,6 +8,7 @@ mod blocking;
 mod body_budget;
 pub mod compositions;
 pub mod devices;
+pub mod enrollment;
 mod error;
 pub mod events;
 mod extract;
@@ -53,6 +54,7 @@ pub fn build_routes() -> Router<Device> {
 fn collect_routes() -> Routes {
     Routes::new()
         .merge(devices::build_routes())
+        .merge(enrollment::build_routes())
         .merge(groups::build_routes())
         .merge(administration::build_routes())
         .merge(sealing::build_routes())

@@ -40,7 +40,9 @@ pub use hoska_store::schema::FORMAT_VERSION as STORE_FORMAT_VERSION;
 pub use self::device_core::{
     Call, Command, CoreOptions, DeviceCore, Input, Output, Remote, Reply, WorkBudget,
 };
-pub use self::engine::{DeletionCursor, Engine, ExportCursor, StagedStore, UsageScan, backup};
+pub use self::engine::{
+    DeletionCursor, Engine, ExportCursor, StagedStore, UsageScan, backup, preview_link,
+};
 pub use self::environment::Environment;
 pub use self::memory::change_batches::MAX_BATCH_DELAY;
 pub use self::permits::admission::Admission;

@@ -16,6 +16,13 @@ const LOOKUP_DIRECTORY_NAME: &str = "lookup";
 
 /// Whose device a new one is.
 pub enum SetupMode {
+    /// A new user's, or that of the link's issuer. It asks for admission once it is connected.
+    Enrollment {
+        /// Text that contains an enrollment link.
+        link: String,
+        /// The new user's display name, unless the link adds a device.
+        name: Option<String>,
+    },
     /// A new user's.
     NewUser {
         /// From the operator.
@@ -66,7 +73,16 @@ impl NewDevice {
     ) -> Result<Self, Error> {
         let create_environment = || Environment::new(platform.clone(), rand::make_rng());
         let (directory, environment) = (store.path(), create_environment());
+        // A second name would win against the one that the approving user may choose.
+        let is_named = matches!(mode, SetupMode::Enrollment { .. });
         let (mut engine, recovery_key) = match mode {
+            SetupMode::Enrollment { link, name } => Engine::create_from_link(
+                directory,
+                &link,
+                name.as_deref(),
+                device_name,
+                environment,
+            )?,
             SetupMode::NewUser { network, name } => {
                 let (engine, key) = Engine::create_user(directory, network, &name, environment)?;
                 (engine, Some(key))
@@ -97,7 +113,7 @@ impl NewDevice {
             }
         };
         let identity = engine.get_identity()?;
-        if let Some(name) = device_name {
+        if let Some(name) = device_name.filter(|_| !is_named) {
             engine.rename_device(identity.device_id, name)?;
         }
         Ok(Self { identity, recovery_key, engine, store })

@@ -6,6 +6,7 @@
 mod administration;
 mod compositions;
 mod device;
+mod enrollment;
 mod error;
 mod provision;
 mod reading;

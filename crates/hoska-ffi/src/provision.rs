@@ -55,6 +55,23 @@ fn recover_user(
     Ok(NewDevice::stage_natively(store, mode, None)?.commit()?)
 }
 
+/// Creates a store that asks the issuer of an enrollment `link` for admission once it is connected. A
+/// link for a person needs the new user's `name`, and the result is then the recovery key.
+#[uniffi::export(default(name = None, device_name = None))]
+fn create_from_link(
+    directory: &str,
+    link: String,
+    name: Option<String>,
+    device_name: Option<String>,
+) -> Result<Option<String>, HoskaError> {
+    name.as_deref().map(check_name).transpose()?;
+    let (store, mode) =
+        (StagedStore::create(Path::new(directory))?, SetupMode::Enrollment { link, name });
+    let device = NewDevice::stage_natively(store, mode, device_name.as_deref())?;
+    let recovery_key = device.recovery_key.clone();
+    Ok(device.commit().map(|()| recovery_key)?)
+}
+
 /// Gives the closed store in `directory` the credential and the relays of a new network file.
 #[uniffi::export]
 fn set_network(directory: &str, network: &str) -> Result<(), HoskaError> {

@@ -23,7 +23,7 @@ macro_rules! declare_strings {
     )*};
 }
 
-declare_strings!(DeviceId, EventId, GroupId, OperationId, RelayId, SocketAddr, UserId);
+declare_strings!(DeviceId, EventId, GroupId, LinkId, OperationId, RelayId, SocketAddr, UserId);
 
 // UniFFI has no `usize`.
 type Count = usize;

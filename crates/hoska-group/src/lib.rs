@@ -56,6 +56,9 @@ pub use identity::{
     MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, ParseTextError, RecoveryKey, RevocationTarget,
     UserId, UserLog,
 };
+pub use identity::{
+    Applicant, ENROLLMENT_LINK_PREFIX, EnrollmentAnswer, EnrollmentLink, EnrollmentRequest,
+};
 pub use identity::{find_contacts, normalize_characters};
 pub use membership::{
     Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,

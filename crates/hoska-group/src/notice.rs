@@ -1,5 +1,6 @@
 //! Inbox events: notices that are sealed to one device and signed by their sender.
 
+use hoska_wire::signature::PublicKey;
 use hoska_wire::{Class, Envelope, EventId, Header, Seal, Topic, codec};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,8 @@ use crate::error::{AuthorError, Rejection};
 use crate::extension::Extension;
 use crate::group::{Announcement, GroupInbox};
 use crate::identity::{
-    AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, LinkToken, UserId, UserLog,
+    AgreementKey, Contact, DeviceId, DeviceKeys, DeviceSecrets, EnrollmentAnswer,
+    EnrollmentRequest, LinkToken, UserId, UserLog,
 };
 use crate::message::OperationId;
 use crate::sibling_inbox::SiblingSecret;
@@ -174,6 +176,15 @@ pub enum NoticeItem {
         user: UserId,
         /// Groups in which the sender has the user. It removes the user there itself, if it may.
         known_groups: Vec<Topic>,
+    },
+    /// In the topic of an enrollment link.
+    EnrollmentRequest(EnrollmentRequest),
+    /// For the sender of such a request.
+    EnrollmentAnswer {
+        /// The link's ID.
+        link: PublicKey,
+        /// The decision.
+        answer: EnrollmentAnswer,
     },
 }
 

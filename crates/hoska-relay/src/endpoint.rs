@@ -8,7 +8,7 @@ use hoska_wire::signature::PublicKey;
 use crate::message::Message;
 use crate::pressure::Pressure;
 
-/// Monotonic time since an arbitrary origin. The relay never reads a wall clock.
+/// Monotonic time since an arbitrary origin. Only the expiry of enrollment links uses a wall clock.
 pub type Time = Duration;
 
 /// The period of every component's timers.

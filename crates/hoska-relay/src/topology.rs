@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hoska_wire::credential::{Authorization, Delegation};
 use hoska_wire::directory::SettingsId;
 use hoska_wire::placement::{
     FALLBACK_COUNT, PRIMARY_COUNT, Partition, Placement, Quorums, REPLICA_COUNT,
 };
 use hoska_wire::signature::{InvalidSignature, PublicKey, Signature};
-use hoska_wire::{Credential, Directory, RelayId, SignedDirectory};
+use hoska_wire::{Directory, RelayId, SignedDirectory};
 
 use crate::partition_set::{PartitionSet, iter_partitions};
 
@@ -124,14 +125,19 @@ impl Topology {
         self.roles.iter().filter(move |(id, _)| **id != own_id)
     }
 
-    pub(crate) fn is_revoked(&self, client_key: &PublicKey) -> bool {
-        self.revoked_credentials.contains(client_key)
+    pub(crate) fn is_revoked(&self, revocation_ids: &[PublicKey]) -> bool {
+        revocation_ids.iter().any(|id| self.revoked_credentials.contains(id))
     }
 
-    /// Returns true if `signature` makes `client_key` a credential that has not been revoked.
-    pub(crate) fn is_authorized(&self, client_key: &PublicKey, signature: &Signature) -> bool {
-        !self.is_revoked(client_key)
-            && Credential::verify(&self.operator_key, client_key, signature).is_ok()
+    /// Returns `None` unless `signature` makes `client_key` a credential that has not been revoked.
+    pub(crate) fn authorize(
+        &self,
+        delegation: &Delegation,
+        client_key: &PublicKey,
+        signature: &Signature,
+    ) -> Option<Authorization> {
+        let authorization = delegation.verify(&self.operator_key, client_key, signature).ok()?;
+        (!self.is_revoked(&authorization.revocation_ids)).then_some(authorization)
     }
 }
 

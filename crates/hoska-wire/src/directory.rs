@@ -169,6 +169,11 @@ impl Directory {
         self.relays.iter_mut().zip(urls).for_each(|(relay, url)| relay.websocket_url = url);
     }
 
+    /// Returns true if one of `ids` is among the revocations.
+    pub fn revokes_any(&self, ids: &[PublicKey]) -> bool {
+        ids.iter().any(|id| self.revoked_credentials.contains(id))
+    }
+
     /// Returns the entry of a relay.
     pub fn find_relay(&self, id: &RelayId) -> Option<&RelayEntry> {
         self.relays.iter().find(|relay| relay.id == *id)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Coverage;
+use crate::credential::Delegation;
 use crate::digest::Fingerprint;
 use crate::directory::RelayId;
 use crate::directory_transfer::DirectoryPage;
@@ -44,7 +45,7 @@ pub enum DeviceFrame {
     Hello {
         /// [`PROTOCOL_VERSION`].
         protocol_version: u32,
-        /// The operator's signature of the TLS client key.
+        /// The issuer's signature of the TLS client key.
         credential_signature: Signature,
         /// The relay sends its directory if that is newer.
         directory_version: u64,
@@ -157,6 +158,8 @@ pub enum DeviceFrame {
     /// Asks for a Web Push after any later message of the subscribed topics that this frame does not
     /// follow. The response is [`RelayFrame::PushRegistered`].
     RegisterPush(Box<PushSubscription>),
+    /// Precedes [`Self::Hello`] if the credential's issuer is not the operator.
+    Delegation(Delegation),
 }
 
 /// A frame from a relay to a device.

@@ -5,6 +5,7 @@
 pub mod address;
 pub mod codec;
 pub mod coverage;
+pub mod credential;
 pub mod digest;
 pub mod directory;
 pub mod directory_transfer;
@@ -29,8 +30,9 @@ pub use aws_lc_rs as crypto_backend;
 #[cfg(target_family = "wasm")]
 pub use ring as crypto_backend;
 
+pub use credential::Credential;
 pub use digest::{Digest, Fingerprint};
 pub use directory::{Directory, RelayEntry, RelayId, SignedDirectory};
 pub use envelope::{Class, Envelope, EnvelopeError, Epoch, Header, KeySeal, Seal, Wrap};
 pub use id::{EventId, KeyPrefix, ShortId, Topic, WrapHint};
-pub use network::{Credential, Network};
+pub use network::Network;

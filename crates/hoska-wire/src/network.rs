@@ -2,22 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::credential::Credential;
 use crate::directory::{Directory, SignedDirectory};
-use crate::signature::{InvalidSignature, PublicKey, Signature, SigningKey};
+use crate::signature::{InvalidSignature, PublicKey};
 
 /// The version of the network file's format.
 pub const NETWORK_FORMAT_VERSION: u32 = 1;
-
-const CREDENTIAL_CONTEXT: &str = "hoska v1 relay credential";
-
-/// The operator's permission to use relays. It grants no access to any group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Credential {
-    /// The TLS client key.
-    pub key: SigningKey,
-    /// The operator's signature of the public key.
-    pub signature: Signature,
-}
 
 /// The contents of a network file. It is secret, because it contains a [`Credential`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,22 +36,6 @@ pub enum NetworkError {
     InvalidSignature(#[from] InvalidSignature),
 }
 
-impl Credential {
-    /// Authorizes `key` as a TLS client key.
-    pub fn issue(operator_key: &SigningKey, key: SigningKey) -> Self {
-        Self { signature: operator_key.sign(CREDENTIAL_CONTEXT, &[&key.public_key().0]), key }
-    }
-
-    /// Checks that the operator authorized `client_key`. Revocations are in the directory.
-    pub fn verify(
-        operator_key: &PublicKey,
-        client_key: &PublicKey,
-        signature: &Signature,
-    ) -> Result<(), InvalidSignature> {
-        operator_key.verify(CREDENTIAL_CONTEXT, &[&client_key.0], signature)
-    }
-}
-
 impl Network {
     /// Parses a network file and verifies its signatures.
     pub fn from_json(json: &[u8]) -> Result<Self, NetworkError> {
@@ -76,8 +50,7 @@ impl Network {
         }
         let network: Self = serde_json::from_slice(json)?;
         network.verify_directory()?;
-        let Credential { key, signature } = &network.credential;
-        Credential::verify(&network.operator_key, &key.public_key(), signature)?;
+        network.credential.verify(&network.operator_key)?;
         Ok(network)
     }
 
@@ -87,9 +60,15 @@ impl Network {
         get_version(self) > get_version(other)
     }
 
-    /// Returns the directory if the operator signed it.
+    /// Returns the directory if the operator signed it. Until an applicant has reached a relay, it has
+    /// those of its link in a directory of version 0, which it has signed itself.
     pub fn verify_directory(&self) -> Result<&Directory, InvalidSignature> {
-        self.directory.verify(&self.operator_key)
+        self.directory.verify(&self.operator_key).or_else(|error| {
+            match self.directory.get_version() {
+                0 => self.directory.verify(&self.credential.key.public_key()),
+                _ => Err(error),
+            }
+        })
     }
 
     /// Returns whether the signed directory makes relays delete old messages.

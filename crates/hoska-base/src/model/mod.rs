@@ -1,6 +1,7 @@
 //! The values that applications pass to and get from a device. They serialize as the HTTP API.
 
 mod composition;
+mod enrollment;
 mod feed;
 mod group;
 mod identity;
@@ -17,6 +18,7 @@ pub use hoska_group::{DeviceId, OperationId, UserId};
 pub use hoska_wire::{EventId, RelayId};
 
 pub use self::composition::*;
+pub use self::enrollment::*;
 pub use self::feed::*;
 pub use self::group::*;
 pub use self::identity::*;

@@ -5,6 +5,7 @@ mod administration;
 pub mod backup;
 mod commit;
 mod compositions;
+mod enrollment;
 pub(crate) mod group_commit;
 mod identity;
 mod invitees;
@@ -14,6 +15,7 @@ mod messages;
 #[cfg(not(target_family = "wasm"))]
 mod native;
 
+pub use self::enrollment::preview_link;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 pub use self::transfer::ExportCursor;
@@ -246,6 +248,7 @@ impl Engine {
     /// Like [`Self::has_pending_work`], without the audits, which must not delay an upload.
     pub(crate) fn has_pending_batches(&self) -> bool {
         self.gate.get_counts().pending > 0
+            || self.memory.work.has_enrollment_work()
             || self
                 .memory
                 .work
@@ -262,6 +265,7 @@ impl Engine {
         self.tune_store(0)?;
         // Separate transactions, so that a group that cannot seal never rolls back a cascade.
         match self.gate.get_counts().pending {
+            0 if self.memory.work.has_enrollment_work() => self.run_enrollment_work(),
             0 => self.transact(group_work::run_group_work),
             _ => self.transact(ingest::run_cascade),
         }
@@ -343,6 +347,7 @@ impl Engine {
             recovery::load_recovery_inbox(transaction)?;
             reevaluation::reevaluate_after_upgrade(transaction)?;
             transaction.wrap_audits.find_queued_key()?;
+            crate::tasks::enrollment::load_enrollment_work(transaction)?;
             group_work::load_group_work(transaction)
         })?;
         if engine.migration == Migration::Opening {

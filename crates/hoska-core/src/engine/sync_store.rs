@@ -51,7 +51,11 @@ impl SyncStore for Engine {
     }
 
     fn list_topics(&mut self) -> Result<Vec<TopicInterest>, Error> {
-        self.transact(|transaction| topics::list_topics(transaction))
+        let mut interests = self.transact(|transaction| topics::list_topics(transaction))?;
+        // Relays give an applicant nothing else.
+        interests
+            .retain(|it| !self.network.credential.is_applicant() || it.topic == self.get_inbox());
+        Ok(interests)
     }
 
     fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error> {

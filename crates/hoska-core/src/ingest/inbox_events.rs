@@ -19,6 +19,7 @@ use crate::membership::removals;
 use crate::permits::{blockers, removal_reports};
 use crate::processors::arrivals;
 use crate::standing::{key_requests, updates};
+use crate::tasks::enrollment;
 use crate::tasks::queued_changes;
 use crate::transaction::Transaction;
 
@@ -31,6 +32,7 @@ pub(super) fn process_notice(
     let inbox = transaction.profile.get_inbox();
     if envelope.topic() != inbox {
         transaction.gate.settle_opaque(ready)?;
+        enrollment::record_request(transaction, envelope)?;
         recovery::read_recovery_notice(transaction, envelope)?;
         sibling_inbox::read_sibling_notice(transaction, envelope)?;
         return updates::read_group_notice(transaction, envelope);
@@ -112,7 +114,10 @@ pub(super) fn process_notice(
             ) => {
                 return Ok(transaction.gate.hold(ready, link)?);
             }
-            Some(NoticeItem::Grant { .. }) => {}
+            Some(NoticeItem::Grant { .. } | NoticeItem::EnrollmentRequest(_)) => {}
+            Some(NoticeItem::EnrollmentAnswer { link, answer }) => {
+                enrollment::record_own_answer(transaction, sender, link, &answer)?;
+            }
             Some(NoticeItem::CancelledDraft { .. } | NoticeItem::CancelledAddition { .. })
                 if sender.derive_id() != transaction.profile.get_device_id() => {}
             Some(NoticeItem::CancelledDraft { id, hash }) => {

@@ -12,6 +12,7 @@ use crate::groups::state::EpochRange;
 use crate::history::deletions;
 use crate::logs::sibling_inbox;
 use crate::standing::{key_requests, unsynced_leaves};
+use crate::tasks::enrollment::Links;
 use crate::transaction::Transaction;
 
 /// Lists the inboxes and the groups that the device is in, is invited to or waits for. It can
@@ -69,6 +70,8 @@ pub fn list_topics(transaction: &Transaction) -> Result<Vec<TopicInterest>, Erro
     }
     let mut open_topics = transaction.invitations.list_topics()?;
     open_topics.push(transaction.profile.get_inbox());
+    let now = transaction.environment.get_unix_seconds();
+    open_topics.extend(Links::new(*transaction.gate).list_read_topics(now)?);
     for &topic in &open_topics {
         interests.insert(topic, build_interest(topic, TopicMode::Subscribed, Epoch::MAX, None));
     }

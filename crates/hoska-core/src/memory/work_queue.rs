@@ -36,6 +36,8 @@ pub struct WorkQueue {
     are_grants_confirmed: bool,
     /// True only if `undelivered_exclusions` is empty and every row of `pending_exclusions` is listed.
     are_exclusions_delivered: bool,
+    /// Whether a request to an enrollment link, or the answer to this device's, has arrived.
+    has_enrollment_work: bool,
 }
 
 impl WorkQueue {
@@ -148,6 +150,14 @@ impl WorkQueue {
 
     pub fn set_confirmation_delay(&mut self, delay: Option<Duration>) {
         self.confirmation_delay = delay;
+    }
+
+    pub fn has_enrollment_work(&self) -> bool {
+        self.has_enrollment_work
+    }
+
+    pub fn set_enrollment_work_flag(&mut self, has_work: bool) {
+        self.has_enrollment_work = has_work;
     }
 
     pub fn may_have_unconfirmed_grants(&self) -> bool {

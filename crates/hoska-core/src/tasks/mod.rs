@@ -3,6 +3,7 @@
 
 pub(crate) mod binding;
 pub(crate) mod change_reports;
+pub(crate) mod enrollment;
 pub(crate) mod lookup_states;
 pub(crate) mod lookups;
 pub(crate) mod open_batches;

@@ -6,6 +6,7 @@ mod backup_file;
 mod connector;
 #[cfg(not(target_family = "wasm"))]
 mod discovery;
+mod enrollment;
 #[cfg_attr(target_family = "wasm", path = "lan_unavailable.rs")]
 mod lan;
 mod linking;

@@ -53,7 +53,7 @@ struct ExpandedSecrets {
 impl DeviceId {
     /// Returns the topic of the notices for this device.
     pub fn derive_inbox_topic(&self) -> Topic {
-        Topic(derive_hash("hoska v1 inbox topic", &[&self.0]))
+        hoska_wire::credential::derive_inbox_topic(&self.0)
     }
 
     /// Returns the hint of this device's wraps in `group`. It differs between groups, so stored

@@ -2,6 +2,7 @@
 
 mod device;
 mod device_table;
+mod enrollment;
 mod link_claim;
 mod log;
 mod log_entry;
@@ -12,6 +13,9 @@ mod text;
 
 pub use device::{AgreementKey, DeviceId, DeviceKeys, DeviceSecrets, LinkToken};
 pub(crate) use device_table::{DeviceTable, Revocation};
+pub use enrollment::{
+    Applicant, ENROLLMENT_LINK_PREFIX, EnrollmentAnswer, EnrollmentLink, EnrollmentRequest,
+};
 pub use log::{
     LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
 };

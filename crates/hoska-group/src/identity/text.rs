@@ -123,11 +123,11 @@ impl FromStr for LinkRequest {
     }
 }
 
-fn encode_text(prefix: &str, version: u8, value: &impl Serialize) -> String {
+pub(super) fn encode_text(prefix: &str, version: u8, value: &impl Serialize) -> String {
     format!("{prefix}{}", URL_SAFE_NO_PAD.encode(encode_payload(version, value)))
 }
 
-fn decode_text<T: DeserializeOwned>(
+pub(super) fn decode_text<T: DeserializeOwned>(
     prefix: &'static str,
     kind: &'static str,
     max_version: u8,

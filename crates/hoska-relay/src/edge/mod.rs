@@ -2,6 +2,7 @@
 //! shares only quotas and fragments, so it runs on a thread. The [`Coordinator`] connects all
 //! shards to the replicas, whose pushes reach them through the [mergers](merger).
 
+mod applicants;
 mod capacity;
 mod coordinator;
 mod fan_out;
@@ -129,21 +130,23 @@ impl Shard {
         }
     }
 
-    fn list_authorized_connections(&mut self) -> Vec<(ConnectionKey, PublicKey)> {
+    fn list_authorized_connections(&mut self) -> Vec<ConnectionKey> {
         let authorized =
             self.sessions.iter_mut().filter(|entry| entry.1.phase == Phase::Authorized);
-        authorized.map(|(key, session)| (key, session.requests.client_key)).collect()
+        authorized.map(|(key, _)| key).collect()
     }
 
     fn send_to_all(&mut self, frame: &RelayFrame, now: Time) {
-        for (connection, _) in self.list_authorized_connections() {
+        for connection in self.list_authorized_connections() {
             self.send_response(connection, frame, now);
         }
     }
 
     fn adopt_topology(&mut self, topology: Arc<Topology>, now: Time) {
-        for (connection, client_key) in self.list_authorized_connections() {
-            if topology.is_revoked(&client_key) {
+        for connection in self.list_authorized_connections() {
+            let session = self.sessions.get_mut(connection);
+            let authorization = session.and_then(|it| it.requests.authorization.as_ref());
+            if authorization.is_some_and(|it| topology.is_revoked(&it.revocation_ids)) {
                 self.begin_close(connection, Refusal::Unauthorized, now);
             }
         }

@@ -56,7 +56,8 @@ impl Shard {
             return Err(OVERLOADED);
         }
         let topics = requests.subscriptions.values().copied();
-        let registration = Registration::new(requests.client_key, subscription, topics)?;
+        let authorization = requests.authorization.as_ref().ok_or(Refusal::Unauthorized)?;
+        let registration = Registration::new(authorization, subscription, topics)?;
         let client = Client { shard: self.index, connection };
         // Long registrations must not fill a queue that is sized for events.
         let permit = self.context.push_registration_permits.clone().try_acquire_owned();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_wire::credential::MAX_PROOF_LENGTH;
 use hoska_wire::frame::{
     DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
     Replica, RequestId,
@@ -11,6 +12,7 @@ use hoska_wire::query::Query;
 use hoska_wire::signature::Signature;
 use hoska_wire::{Class, Digest, Envelope, WrapHint, codec};
 
+use super::applicants::{self, Verdict};
 use super::session::{MAX_HEARTBEAT_INTERVAL, Phase};
 use super::{Shard, TOO_MANY_CONNECTIONS};
 use crate::cost::get_publish_cost;
@@ -19,8 +21,6 @@ use crate::message::{Client, DevicePublish, DeviceQuery, RouterInput};
 use crate::protocol::{MAX_PEER_FRAME_LENGTH, parse_publish, peek_class};
 use crate::refusal::UNAVAILABLE;
 
-/// The longest incomplete frame before a device is authorized.
-const MAX_HELLO_LENGTH: usize = 1024;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaves room for the fields that the edge adds when it forwards the events.
 const MAX_PUBLISH_LENGTH: usize = MAX_PEER_FRAME_LENGTH - 128;
@@ -39,7 +39,7 @@ impl Shard {
             self.handle_frame(connection, frame, payload.len(), now)?;
         }
         match self.sessions.get(connection).map(|session| session.phase) {
-            Some(Phase::AwaitingHello) if input.len() > MAX_HELLO_LENGTH => {
+            Some(Phase::AwaitingHello) if input.len() > MAX_PROOF_LENGTH => {
                 Err(Refusal::Unauthorized)
             }
             _ => Ok(()),
@@ -56,8 +56,23 @@ impl Shard {
     ) -> Result<(), Refusal> {
         let Some(session) = self.sessions.get_mut(connection) else { return Ok(()) };
         let client = Client { shard: self.index, connection };
+        if let Some(restriction) = session.requests.get_restriction() {
+            match applicants::check_frame(restriction, &frame)? {
+                Verdict::Handle => {}
+                Verdict::Ignore => return Ok(()),
+                Verdict::Refuse(request_id) => {
+                    self.refuse_request(connection, request_id, applicants::RETRY_LATER, now);
+                    return Ok(());
+                }
+            }
+        }
         match (session.phase, frame) {
             (Phase::Closing, _) => {}
+            (Phase::AwaitingHello, DeviceFrame::Delegation(delegation))
+                if session.requests.delegation.is_none() && length <= MAX_PROOF_LENGTH =>
+            {
+                session.requests.delegation = Some(Box::new(delegation));
+            }
             (
                 Phase::AwaitingHello,
                 DeviceFrame::Hello { protocol_version, credential_signature, directory_version },
@@ -81,7 +96,7 @@ impl Shard {
                 }
             }
             (Phase::AwaitingHello, _) => return Err(Refusal::Unauthorized),
-            (_, DeviceFrame::Hello { .. }) => {
+            (_, DeviceFrame::Hello { .. } | DeviceFrame::Delegation(_)) => {
                 return Err(Refusal::Invalid("repeated Hello".into()));
             }
             (_, DeviceFrame::Subscribe { mode, subscriptions }) => {
@@ -215,9 +230,13 @@ impl Shard {
             )));
         }
         let session = self.sessions.get_mut(connection).ok_or(UNAVAILABLE)?;
-        if !self.topology.is_authorized(&session.requests.client_key, signature) {
-            return Err(Refusal::Unauthorized);
-        }
+        let requests = &mut session.requests;
+        let delegation = requests.delegation.take().unwrap_or_default();
+        let authorization = self.topology.authorize(&delegation, &requests.client_key, signature);
+        let authorization = authorization.ok_or(Refusal::Unauthorized)?;
+        authorization.restriction.iter().try_for_each(applicants::check_connection)?;
+        requests.client_key = authorization.account;
+        requests.authorization = Some(Box::new(authorization));
         if !self.is_directory_confirmed {
             return Err(UNAVAILABLE);
         }
@@ -277,11 +296,15 @@ impl Shard {
         let mut quota = requests.quota.lock();
         quota.check_publish(peek_class(envelopes.get_first()), now)?;
         let limits = &self.context.limits;
-        quota.bytes.consume(length, limits.publish_bytes_per_second, now);
+        let weight = requests.get_restriction().map_or(1, |_| applicants::QUOTA_WEIGHT);
+        quota.bytes.consume(weight * length, limits.publish_bytes_per_second, now);
         let encodings = envelopes.expand().map_err(|error| Refusal::Invalid(error.to_string()))?;
-        quota.events.consume(encodings.len(), limits.publish_events_per_second, now);
+        quota.events.consume(weight * encodings.len(), limits.publish_events_per_second, now);
         drop(quota);
         let (topic, events) = parse_publish(&encodings)?;
+        if let Some(restriction) = requests.get_restriction() {
+            applicants::check_publish(restriction, topic, &events)?;
+        }
         let invitation_count = events.iter().flat_map(Envelope::iter_invitations).count();
         if invitation_count > 0 {
             requests.quota.lock().events.consume(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::Topic;
+use hoska_wire::credential::{Authorization, Delegation, Restriction};
 use hoska_wire::frame::{Handle, Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
 
@@ -56,7 +57,11 @@ pub(super) enum Phase {
 }
 
 pub(super) struct RequestState {
+    /// The TLS client key, and once the connection is authorized the key whose quotas it uses.
     pub client_key: PublicKey,
+    /// What has preceded the `Hello`.
+    pub delegation: Option<Box<Delegation>>,
+    pub authorization: Option<Box<Authorization>>,
     pub has_sent_directory: bool,
     pub partner: PartnerState,
     pub input: BytesMut,
@@ -80,6 +85,10 @@ pub(super) struct RequestState {
 }
 
 impl RequestState {
+    pub fn get_restriction(&self) -> Option<&Restriction> {
+        self.authorization.as_ref()?.restriction.as_ref()
+    }
+
     /// Charges a change of all subscriptions, of which `max_rate` per second are allowed.
     pub fn admit_mode_change(&mut self, max_rate: usize, now: Time) -> Result<(), Refusal> {
         check_delay(self.mode_changes.get_delay(now))?;
@@ -93,6 +102,8 @@ impl Session {
     pub fn new(client_key: PublicKey, now: Time) -> Self {
         let requests = Box::new(RequestState {
             client_key,
+            delegation: None,
+            authorization: None,
             has_sent_directory: false,
             partner: PartnerState::default(),
             input: BytesMut::new(),

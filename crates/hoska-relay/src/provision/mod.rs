@@ -82,7 +82,7 @@ impl Operator {
             return Err(ProvisionError::AlreadyExists(root));
         }
         let key = generate_key();
-        let credential = Credential::issue(&key, generate_key());
+        let credential = Credential::issue_to_coordinator(&key, generate_key());
         let directory = Directory::default();
         let mut operator = Self { root, key, directory, credential };
         operator.create_relays(relays)?;
@@ -142,6 +142,11 @@ impl Operator {
     /// Returns a network file with a new credential. [`files::write_json`] writes it.
     pub fn issue_credential(&self) -> Network {
         self.build_network(Credential::issue(&self.key, generate_key()))
+    }
+
+    /// Like [`Self::issue_credential`]. Its holder can enroll people without the operator.
+    pub fn issue_coordinator_credential(&self) -> Network {
+        self.build_network(Credential::issue_to_coordinator(&self.key, generate_key()))
     }
 
     /// Makes relays refuse the credential whose public key is `credential_key`.
@@ -248,7 +253,7 @@ impl Operator {
     fn save_directory(&mut self, directory: Directory) -> Result<(), ProvisionError> {
         // The operator's own requests use the first credential, so it must stay valid.
         if directory.revoked_credentials.contains(&self.credential.key.public_key()) {
-            self.credential = Credential::issue(&self.key, generate_key());
+            self.credential = Credential::issue_to_coordinator(&self.key, generate_key());
         }
         let directory = self.directory.build_successor(directory);
         let signed = directory.clone().sign(&self.key);

@@ -9,6 +9,7 @@ mod request;
 mod services;
 
 use hoska_wire::Topic;
+use hoska_wire::credential::Authorization;
 use hoska_wire::frame::Refusal;
 use hoska_wire::push::{MAX_ENDPOINT_LENGTH, PushSubscription};
 use hoska_wire::signature::PublicKey;
@@ -43,6 +44,8 @@ pub(crate) enum Urgency {
 pub(crate) struct Registration {
     pub format_version: u32,
     pub credential: PublicKey,
+    /// The revocation of any of them ends the registration.
+    pub revocation_ids: Vec<PublicKey>,
     pub subscription: PushSubscription,
     /// Sorted.
     pub topics: Vec<Topic>,
@@ -54,7 +57,7 @@ impl Registration {
     pub const FORMAT_VERSION: u32 = 1;
 
     pub fn new(
-        credential: PublicKey,
+        authorization: &Authorization,
         subscription: PushSubscription,
         topics: impl ExactSizeIterator<Item = Topic>,
     ) -> Result<Self, Refusal> {
@@ -71,7 +74,16 @@ impl Registration {
         let mut topics = Vec::from_iter(topics);
         topics.sort_unstable();
         topics.dedup();
-        Ok(Self { format_version: Self::FORMAT_VERSION, credential, subscription, topics, day: 0 })
+        let (credential, revocation_ids) =
+            (authorization.account, authorization.revocation_ids.clone());
+        Ok(Self {
+            format_version: Self::FORMAT_VERSION,
+            credential,
+            revocation_ids,
+            subscription,
+            topics,
+            day: 0,
+        })
     }
 
     /// Includes the credential, so that no other can replace the registration.

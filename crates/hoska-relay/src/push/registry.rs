@@ -229,8 +229,12 @@ mod tests {
         let (endpoint, public_key) = (index.to_string(), Vec::new());
         let subscription =
             PushSubscription { endpoint, public_key, auth_secret: [0; 16], signing_key: [0; 32] };
-        Registration::new(PublicKey([credential; 32]), subscription, topics.iter().copied())
-            .unwrap()
+        let authorization = hoska_wire::credential::Authorization {
+            account: PublicKey([credential; 32]),
+            revocation_ids: Vec::new(),
+            restriction: None,
+        };
+        Registration::new(&authorization, subscription, topics.iter().copied()).unwrap()
     }
 
     /// Returns the seconds at which pushes are sent, if `step` runs every second.

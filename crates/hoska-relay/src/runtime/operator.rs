@@ -53,8 +53,9 @@ impl Connector {
         stream.read_exact(&mut credential_signature.0).await?;
         let topology = self.mailboxes.topology.borrow().clone();
         let client_key = tls::get_peer_key(stream.get_ref().1);
-        let credential =
-            client_key.filter(|key| topology.is_authorized(key, &credential_signature));
+        let credential = client_key.filter(|key| {
+            topology.authorize(&Default::default(), key, &credential_signature).is_some()
+        });
         let Some(_permit) = credential.and_then(|key| requests.acquire_permit(key)) else {
             let refusal =
                 credential.map_or(AdminResponse::Unauthorized, |_| AdminResponse::Overloaded);

@@ -179,7 +179,7 @@ impl Notifier {
             self.registry.take_due_pushes(MAX_REQUEST_COUNT - self.requests.len(), now)
         {
             let registration =
-                self.registry.get(id).filter(|it| !topology.is_revoked(&it.credential));
+                self.registry.get(id).filter(|it| !topology.is_revoked(&it.revocation_ids));
             let Some(keys) = registration.and_then(|it| PushKeys::parse(&it.subscription)) else {
                 self.remove_registration(id);
                 continue;

@@ -70,6 +70,10 @@ impl Client {
         store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
+        // Relays authorize a connection once, so those of an applicant stay restricted.
+        if self.links.adopt_credential(store.get_network()) {
+            self.handle_suspension(store);
+        }
         self.follow_roles(store, now);
         self.collect_changes(store);
         for topic in self.subscription_limit.take_due_topics(now) {

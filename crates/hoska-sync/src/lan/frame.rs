@@ -1,6 +1,7 @@
 //! The frames between two devices. Both sides send all of them.
 
 use bytes::Bytes;
+use hoska_wire::credential::Delegation;
 use hoska_wire::frame::RequestId;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::signature::Signature;
@@ -15,6 +16,7 @@ pub(super) enum PeerFrame {
     /// The first frame. Nothing else is sent until the other side's has been verified.
     Hello {
         credential_signature: Signature,
+        delegation: Delegation,
     },
     /// The sender's inbox and groups. It replaces the previous list.
     Topics {

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_wire::credential::MAX_PROOF_LENGTH;
 use hoska_wire::frame::{Refusal, RequestId};
 use hoska_wire::query::{MAX_LISTED_IDS, Query};
-use hoska_wire::{
-    Class, Credential, Directory, Envelope, Network, RelayEntry, Topic, WrapHint, codec,
-};
+use hoska_wire::signature::PublicKey;
+use hoska_wire::{Class, Directory, Envelope, Network, RelayEntry, Topic, WrapHint, codec};
 use rand::rngs::StdRng;
 
 use super::frame::{MissingEvents, Packet, PeerFrame, TopicTag, compute_tag};
@@ -29,8 +29,6 @@ use hoska_base::Error;
 const MAX_QUERIES: usize = 16;
 /// Each answer can take a page of reads, so calls and commits get a turn after this many.
 const ANSWERS_PER_STEP: usize = 4;
-/// The longest incomplete frame of a peer that has not shown a credential.
-const MAX_HELLO_LENGTH: usize = 256;
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 /// Coalesces the comparisons that a stream of new events causes.
 const CHANGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -76,6 +74,8 @@ impl QuerySink for Output {
 
 pub(super) struct Peer {
     pub is_authorized: bool,
+    /// The revocation of any of them ends its credential.
+    revocation_ids: Vec<PublicKey>,
     /// The last version of the directory that does not revoke the peer.
     checked_version: Option<u64>,
     /// The start of the latest round of each topic's control events.
@@ -121,7 +121,11 @@ impl Peer {
     pub fn new(identity: PeerIdentity, is_dialer: bool, network: &Network, rng: StdRng) -> Self {
         let mut output = Output::default();
         let credential_signature = network.credential.signature;
-        codec::write_frame(&PeerFrame::Hello { credential_signature }, &mut output.bytes);
+        let delegation = network.credential.delegation.clone().unwrap_or_default();
+        codec::write_frame(
+            &PeerFrame::Hello { credential_signature, delegation },
+            &mut output.bytes,
+        );
         // To the reconciler, a peer is a network with one relay.
         let (id, address, zone) = (identity.key, String::new(), String::new());
         let relays =
@@ -144,6 +148,7 @@ impl Peer {
         reconciler.set_routes(&[route], Duration::ZERO, Time::ZERO);
         Self {
             is_authorized: false,
+            revocation_ids: Vec::new(),
             checked_version: None,
             synced_topics: BTreeMap::new(),
             answer_deadlines: BTreeMap::new(),
@@ -211,7 +216,7 @@ impl Peer {
             self.handle_frame(frame, store.get_network(), now)?;
         }
         if !self.is_authorized {
-            if self.input.len() > MAX_HELLO_LENGTH {
+            if self.input.len() > MAX_PROOF_LENGTH {
                 return Err(PeerError::Unauthorized);
             }
             (self.next_heartbeat_time, self.has_new_events) = (now + HEARTBEAT_INTERVAL, false);
@@ -252,8 +257,7 @@ impl Peer {
     /// Checks the peer's credential once against each version of the directory.
     fn check_revocations(&mut self, network: &Network) -> Result<(), PeerError> {
         let version = Some(network.directory.get_version());
-        let is_admitted =
-            |directory: &Directory| !directory.revoked_credentials.contains(&self.identity.key);
+        let is_admitted = |directory: &Directory| !directory.revokes_any(&self.revocation_ids);
         if self.checked_version != version && !network.verify_directory().is_ok_and(is_admitted) {
             return Err(PeerError::Unauthorized);
         }
@@ -270,13 +274,13 @@ impl Peer {
         match frame {
             // Each one costs two signature checks on the writer's thread.
             PeerFrame::Hello { .. } if self.is_authorized => return Err(PeerError::RepeatedHello),
-            PeerFrame::Hello { credential_signature } => {
-                Credential::verify(
-                    &network.operator_key,
-                    &self.identity.key,
-                    &credential_signature,
-                )
-                .map_err(|_| PeerError::Unauthorized)?;
+            PeerFrame::Hello { credential_signature, delegation } => {
+                let authorization = delegation
+                    .verify(&network.operator_key, &self.identity.key, &credential_signature)
+                    .ok()
+                    .filter(|authorization| authorization.restriction.is_none());
+                self.revocation_ids = authorization.ok_or(PeerError::Unauthorized)?.revocation_ids;
+                self.checked_version = None;
                 self.check_revocations(network)?;
                 self.is_authorized = true;
             }

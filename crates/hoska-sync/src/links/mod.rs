@@ -13,8 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::frame::{DeviceFrame, PROTOCOL_VERSION, Refusal, RelayFrame};
-use hoska_wire::signature::Signature;
-use hoska_wire::{Directory, Network, RelayEntry, RelayId, Topic, codec};
+use hoska_wire::{Credential, Directory, Network, RelayEntry, RelayId, Topic, codec};
 use rand::rngs::StdRng;
 
 use self::failover::Probe;
@@ -57,7 +56,7 @@ pub(super) struct Links {
     /// The relays that have closed a connection before its `Welcome` since the device was last admitted,
     /// each with the earliest time of its first retry.
     refusing_relays: BTreeMap<RelayId, Time>,
-    credential_signature: Signature,
+    credential: Credential,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
     next_id: u64,
@@ -85,7 +84,7 @@ impl Links {
             dialer: Dialer::new(inbox, rng),
             awaited_relays: None,
             refusing_relays: BTreeMap::new(),
-            credential_signature: network.credential.signature,
+            credential: network.credential.clone(),
             suspicions: RecentCount::new(FAULT_MEMORY),
             next_id: 0,
             opened: Vec::new(),
@@ -117,6 +116,16 @@ impl Links {
 
     pub fn is_listed(&self, relay: &RelayId) -> bool {
         self.directory.find_relay(relay).is_some()
+    }
+
+    /// Returns true if `network` has a new credential, whose key must be the same.
+    pub fn adopt_credential(&mut self, network: &Network) -> bool {
+        let is_new = network.credential.signature != self.credential.signature;
+        if is_new {
+            (self.credential, self.is_credential_refused) = (network.credential.clone(), false);
+            self.adopt_directory(network);
+        }
+        is_new
     }
 
     pub fn adopt_directory(&mut self, network: &Network) {
@@ -261,10 +270,13 @@ impl Links {
                 // A separate write, so that the round trip is not measured behind other frames.
                 let hello = DeviceFrame::Hello {
                     protocol_version: PROTOCOL_VERSION,
-                    credential_signature: self.credential_signature,
+                    credential_signature: self.credential.signature,
                     directory_version: self.directory.version,
                 };
                 let mut bytes = Vec::new();
+                if let Some(delegation) = self.credential.delegation.clone() {
+                    codec::write_frame(&DeviceFrame::Delegation(delegation), &mut bytes);
+                }
                 codec::write_frame(&hello, &mut bytes);
                 self.sent_bytes += bytes.len() as u64;
                 transport.send(connection, &bytes);

@@ -7,6 +7,7 @@
 mod administration;
 mod commands;
 mod coverage;
+mod enrollment;
 mod fixture;
 mod routes;
 mod state;
@@ -45,6 +46,7 @@ fn main() -> Result {
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;
     administration::time_administration(&timer, &fixture)?;
+    enrollment::time_enrollment(&timer, &fixture)?;
     commands::time_transfers(&timer, &fixture)?;
     storage::time_storage(&timer, &fixture)?;
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;

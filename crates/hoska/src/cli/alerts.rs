@@ -58,10 +58,16 @@ fn list_alerts(client: &Client, groups: &[GroupSummary]) -> Result<Vec<String>, 
             .to_owned()
     }));
     alerts.extend((connectivity.edge.is_none() && connectivity.is_credential_refused).then(|| {
-        "relays REFUSE this device, because its credential is revoked or invalid. Ask the operator \
-         for a new network file, and run `hoska set-network`."
+        "relays REFUSE this device, because its credential is revoked or invalid. Ask a coordinator \
+         for a link and run `hoska enroll join`, or the operator for a file for `hoska set-network`."
             .to_owned()
     }));
+    let enrollment = client.get_enrollment_status()?;
+    alerts.extend(
+        enrollment.own_request.filter(|_| enrollment.is_applicant).map(|request| {
+            format!("this device is not enrolled yet: {}.", request.state.describe())
+        }),
+    );
     alerts.extend(client.list_pending_exclusions()?.iter().map(format_pending_exclusion));
     let open_groups = groups.iter().filter(|group| !group.is_closed);
     alerts.extend(open_groups.flat_map(list_group_alerts).flatten());

@@ -17,13 +17,16 @@ use super::output::Output;
 use super::standard_output::write_checked;
 
 #[derive(Args)]
-#[command(group(ArgGroup::new("mode").required(true)))]
+#[command(group(ArgGroup::new("mode")))]
 pub struct InitCommand {
     #[command(flatten)]
     data_directory: DataDirectory,
     /// The network file from the operator
-    #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "enroll", requires = "mode")]
+    network: Option<PathBuf>,
+    /// Ask to join with this link from a coordinator, or from another device of the user
+    #[arg(long, value_name = "LINK", conflicts_with_all = ["network", "link", "recover", "user", "previous_contact"])]
+    enroll: Option<String>,
     /// Create a user with this display name
     #[arg(long, group = "mode", value_parser = parse_name)]
     name: Option<String>,
@@ -70,21 +73,24 @@ struct NewIdentity {
 
 impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let network = read_network_file(&self.network)?;
+        let network = self.network.as_deref().map(read_network_file).transpose()?;
         let store = StagedStore::create(&self.data_directory.path)?;
-        let mode = match self.name {
-            Some(name) if self.recover => SetupMode::Recovery {
+        let is_enrollment = network.is_none();
+        let mode = match (network, self.name) {
+            (None, name) => SetupMode::Enrollment { link: self.enroll.unwrap_or_default(), name },
+            (Some(network), Some(name)) if self.recover => SetupMode::Recovery {
                 network,
                 name,
                 recovery_key: read_recovery_key(output)?,
                 previous_contact: self.previous_contact,
             },
-            Some(name) => SetupMode::NewUser { network, name },
-            None => SetupMode::Link { network, user_id: self.user },
+            (Some(network), Some(name)) => SetupMode::NewUser { network, name },
+            (Some(network), None) => SetupMode::Link { network, user_id: self.user },
         };
         let device_name = self.device_name.unwrap_or_else(hoska_native::get_host_name);
         let device = NewDevice::stage_natively(store, mode, Some(&device_name))?;
         let (identity, recovery_key) = (device.identity.clone(), device.recovery_key.clone());
+        let has_recovery_key = recovery_key.is_some();
         let mut lines = format_identity(&identity);
         lines.extend(recovery_key.iter().map(|key| format!("Recovery key: {key}")));
         let text = output.format(&NewIdentity { identity, recovery_key }, lines)?;
@@ -92,13 +98,25 @@ impl InitCommand {
             Error::from(error).add_context("no device was created: cannot write standard output")
         })?;
         device.commit()?;
-        output.print_note(if self.link {
-            "Run `hoska devices link` with the link request on another device of the user."
-        } else if self.recover {
-            "Run `hoska device`: it finds the user's groups. Then revoke the lost devices."
-        } else {
-            "Write the recovery key down and keep it secret. It is not stored and is shown only once."
-        });
+        let notes = [
+            (
+                has_recovery_key,
+                "Write the recovery key down and keep it secret. It is not stored and is shown only once.",
+            ),
+            (
+                self.link,
+                "Run `hoska devices link` with the link request on another device of the user.",
+            ),
+            (
+                self.recover,
+                "Run `hoska device`: it finds the user's groups. Then revoke the lost devices.",
+            ),
+            (
+                is_enrollment,
+                "Run `hoska device`: it sends the request. `hoska enroll status` shows the answer.",
+            ),
+        ];
+        notes.iter().filter(|(is_due, _)| *is_due).for_each(|(_, note)| output.print_note(note));
         Ok(())
     }
 }

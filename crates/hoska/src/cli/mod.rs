@@ -12,6 +12,7 @@ mod demo;
 mod destination;
 mod devices;
 mod direct;
+mod enrollment;
 mod files;
 mod groups;
 mod identity;
@@ -60,7 +61,7 @@ enum Command {
     /// Run relays and devices on this machine, and show the main guarantees under faults
     #[cfg(unix)]
     Demo(demo::DemoCommand),
-    /// Create a device: for a new user, to be linked, or from a recovery key
+    /// Create a device: from an enrollment link, for a new user, to be linked, or from a recovery key
     Init(identity::InitCommand),
     /// Give a stopped device the credential and the relays of a new network file
     SetNetwork(identity::SetNetworkCommand),
@@ -73,6 +74,9 @@ enum Command {
     /// List, link, name, revoke and reset the user's devices
     #[command(subcommand)]
     Devices(devices::DevicesCommand),
+    /// Invite people or another device with a link, approve their requests, or join with a link
+    #[command(subcommand)]
+    Enroll(enrollment::EnrollCommand),
     /// Create, show, rename and close groups, and manage their members
     #[command(subcommand)]
     Group(groups::GroupCommand),
@@ -165,6 +169,7 @@ impl Command {
             Self::Web(command) => command.run(output),
             Self::Me(command) => command.run(output),
             Self::Devices(command) => command.run(output),
+            Self::Enroll(command) => command.run(output),
             Self::Group(command) => command.run(output),
             Self::Send(command) => command.run(output),
             Self::Read(command) => command.run(output),

@@ -29,6 +29,9 @@ pub enum NetworkCommand {
         /// The network file to create. Its name, without the extension, becomes the credential's name
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Let its holder enroll people with links. Revoking it also revokes their credentials
+        #[arg(long)]
+        coordinator: bool,
     },
     /// List the credentials that were issued
     ListCredentials(OperatorDirectory),
@@ -111,8 +114,8 @@ impl NetworkCommand {
                 }
                 print_new_relays(&operator, &operator.list_relays(), output)
             }
-            Self::IssueCredential { root, output: path } => {
-                issue_credential(&root.open()?, &path, output)
+            Self::IssueCredential { root, output: path, coordinator } => {
+                issue_credential(&root.open()?, &path, coordinator, output)
             }
             Self::ListCredentials(root) => print_credentials(&root.open()?, output),
             Self::RevokeCredential { root, credential, unlisted } => {
@@ -167,12 +170,21 @@ impl ExistingRelay {
     }
 }
 
-fn issue_credential(operator: &Operator, path: &Path, output: Output) -> Result<(), Error> {
+fn issue_credential(
+    operator: &Operator,
+    path: &Path,
+    is_coordinator: bool,
+    output: Output,
+) -> Result<(), Error> {
     if path.exists() {
         let message = format!("--output {} already exists", path.display());
         return Err(Error::new(ErrorCode::Conflict, message));
     }
-    let network = operator.issue_credential();
+    let network = if is_coordinator {
+        operator.issue_coordinator_credential()
+    } else {
+        operator.issue_credential()
+    };
     let id = network.credential.key.public_key();
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     // The record comes first, so that no usable credential is unlisted.

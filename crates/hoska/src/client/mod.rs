@@ -2,6 +2,7 @@
 
 mod administration;
 mod compositions;
+mod enrollment;
 mod files;
 mod invitees;
 mod reading;

@@ -12,6 +12,7 @@ mod cascade;
 mod cli;
 mod content;
 mod delivery;
+mod enrollment;
 mod extensions;
 mod files;
 mod formats;

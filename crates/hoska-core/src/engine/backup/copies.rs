@@ -152,6 +152,7 @@ impl Engine {
             queued_changes::fail_restored_grants(transaction)?;
             queued_removals::record_restored_removals(transaction)?;
             restored_drafts::record_restored_drafts(transaction)?;
+            crate::tasks::enrollment::Links::new(*transaction.gate).revoke_all_links()?;
             let random_gap = transaction.environment.rng.random_range(0..MAX_RANDOM_GAP);
             let gap = (gap_start + MIN_SEQUENCE_GAP, gap_start + MIN_SEQUENCE_GAP + random_gap);
             transaction.gate.execute("INSERT INTO foreign_sequences VALUES (?, ?)", gap)?;

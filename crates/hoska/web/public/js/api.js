@@ -1,5 +1,7 @@
 /** @file The device's HTTP API, with one method per route. */
 
+import { EnrollmentApi } from "./enrollment-api.js";
+
 /** @import * as Model from "./model.js" */
 
 /** Bounds the requests that are repeated anyway, so that a dead connection blocks no later one. */
@@ -74,6 +76,7 @@ export const STORAGE_PATHS = {
 
 export class Api {
   #token;
+  enrollment = new EnrollmentApi(this.#request.bind(this), this.#requestJson.bind(this));
 
   #fetch;
 

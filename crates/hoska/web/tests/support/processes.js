@@ -358,12 +358,13 @@ export class Network {
   }
 
   /** @param {string | null} name Null for a device that waits to be linked. */
-  async startDevice(name, { isOffline = false, networkFile = this.networkFile } = {}) {
+  async startDevice(name, { isOffline = false, networkFile = this.networkFile, link = "" } = {}) {
     const directory = join(this.directory, `device-${this.#devices.length}`);
     const device = new Device(directory);
     this.#devices.push(device);
-    const mode = name === null ? "--link" : `--name=${name}`;
-    const commandArguments = ["init", "--data-dir", directory, "--network", networkFile, mode];
+    const source = link ? ["--enroll", link] : ["--network", networkFile];
+    const mode = name === null ? (link ? [] : ["--link"]) : [`--name=${name}`];
+    const commandArguments = ["init", "--data-dir", directory, ...source, ...mode];
     const { stdout } = await promisify(execFile)(BINARY, [...commandArguments, "--json"]);
     device.recoveryKey = JSON.parse(stdout).recovery_key ?? "";
     await device.restart({ isOffline });

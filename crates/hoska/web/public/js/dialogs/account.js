@@ -15,6 +15,8 @@ import {
   createLines,
 } from "../views/widgets.js";
 import { dispatchInput, keepUpdated, openDialog, openFormDialog } from "./dialog.js";
+import { openDeviceLinkDialog, openLinksDialog } from "./enrollment-links.js";
+import { openJoinDialog } from "./join.js";
 import { createScanButton } from "./scanner.js";
 import { openStorageDialog } from "./storage.js";
 
@@ -55,7 +57,16 @@ export function openAccountDialog(store) {
   const contactButton = createButton("My contact", () => openOwnContactDialog(store), {
     icon: "qr",
   });
-  const linkButton = createButton("Link a device", () => openLinkDialog(store), { icon: "plus" });
+  const linkButton = createButton("Link a device", () => openLinkDialog(store), { icon: "camera" });
+  const addButton = createButton("Add a device", () => openDeviceLinkDialog(store), {
+    icon: "plus",
+  });
+  const enrollmentActions = createBox(
+    "actions is-leading",
+    store.enrollment?.is_coordinator &&
+      createButton("Invite people", () => openLinksDialog(store), { icon: "members" }),
+    createButton("Join with a link", () => openJoinDialog(store), { icon: "plus" }),
+  );
   const pendingExclusions = new PendingExclusions(store);
   const dialog = openDialog(
     "Account and devices",
@@ -65,11 +76,13 @@ export function openAccountDialog(store) {
       createLines(createText("", name), abbreviateId(userId)),
       contactButton,
     ),
+    enrollmentActions,
     createElement("h3", {}, "Devices"),
     pendingExclusions.element,
     list,
     createBox(
       "actions is-leading",
+      addButton,
       linkButton,
       createButton("Reset devices", () => openResetDialog(store), { icon: "key" }),
       createButton("Storage", () => openStorageDialog(store), { icon: "file" }),
@@ -79,6 +92,7 @@ export function openAccountDialog(store) {
   );
   keepUpdated(dialog, store, async () => {
     contactButton.hidden = linkButton.hidden = store.isRevoked;
+    addButton.hidden = enrollmentActions.hidden = store.isRevoked;
     pendingExclusions.update(({ kind }) => kind !== "removal");
     const devices = await store.api.listDevices();
     rows.update(

@@ -14,7 +14,7 @@ const FRAME_INTERVAL_MS = 200;
 
 /**
  * @param {Api} api
- * @param {string} prefix Codes whose text starts otherwise are ignored.
+ * @param {string} prefix Codes whose text lacks it are ignored. An app's address may precede it.
  * @param {(text: string) => void} onScan
  */
 export function createScanButton(api, prefix, onScan) {
@@ -37,7 +37,7 @@ async function openScanner(api, prefix, onScan) {
       if (error instanceof DOMException) return [];
       throw error;
     });
-    const [text, secondText] = new Set(texts.filter((it) => it.startsWith(prefix)));
+    const [text, secondText] = new Set(texts.filter((it) => it.includes(prefix)));
     if (secondText) {
       status.textContent = "The picture has several codes. Show one at a time.";
     } else if (text && dialog.open) {

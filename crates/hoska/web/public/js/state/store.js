@@ -36,6 +36,8 @@ export class Store {
   urgent = { count: 0, messages: [] };
   /** @type {Model.PendingExclusion[]} */
   pendingExclusions = [];
+  /** @type {import("../enrollment-api.js").EnrollmentStatus | null} */
+  enrollment = null;
   /**
    * Why the latest refresh failed.
    * @type {ApiError | null}
@@ -197,6 +199,7 @@ export class Store {
     // Read after the members, so that a removal never looks complete while it is pending.
     const pendingExclusions = identity.user_id ? await this.api.listPendingExclusions() : [];
     const leavingIds = await this.#listLeavingGroups(buildConversations(groups, identity.user_id));
+    this.enrollment = await this.api.enrollment.getStatus();
     this.identity = identity;
     this.urgent = urgent;
     this.pendingExclusions = pendingExclusions;

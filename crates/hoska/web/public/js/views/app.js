@@ -3,10 +3,12 @@
 import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { openOwnContactDialog } from "../dialogs/account.js";
 import { closeUnprotectedDialogs } from "../dialogs/dialog.js";
-import { createBox, createElement, createParagraph } from "../dom.js";
+import { describeOwnRequest, openJoinDialog } from "../dialogs/join.js";
+import { createBox, createElement, createParagraph, createText } from "../dom.js";
 import { describeUnconfirmedInput } from "../state/notices.js";
 import { ConversationView } from "./conversation.js";
 import { suspendClicks } from "./double-clicks.js";
+import { EnrollmentBar } from "./enrollment-bar.js";
 import { MembershipBar } from "./membership-bar.js";
 import { PendingExclusions } from "./pending-exclusions.js";
 import { createQrCard } from "./qr-code.js";
@@ -28,6 +30,7 @@ export class App {
   #urgentBar;
   #membershipBar;
   #pendingExclusions;
+  #enrollmentBar;
   #main = createElement("main");
   #welcome;
   #screenName = "";
@@ -50,6 +53,7 @@ export class App {
     this.#urgentBar = new UrgentBar(store, (message) => this.#showMessage(message));
     this.#membershipBar = new MembershipBar(store);
     this.#pendingExclusions = new PendingExclusions(store);
+    this.#enrollmentBar = new EnrollmentBar(store);
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
@@ -83,7 +87,7 @@ export class App {
   }
 
   #update() {
-    const { api, failure, identity } = this.#store;
+    const { api, conversations, enrollment, failure, identity } = this.#store;
     if (failure?.code === "unauthorized") {
       const command = createElement("code", {}, "hoska web --data-dir DIRECTORY");
       const text = "Every start of the device has a new link. This command prints it:";
@@ -101,6 +105,14 @@ export class App {
     } else if (!identity) {
       const text = failure?.message ?? "";
       if (failure) this.#showScreen("failed", () => [createPanel("Hoska cannot start", text)]);
+    } else if (
+      enrollment?.own_request &&
+      (identity.link_request || (enrollment.is_applicant && conversations.length === 0))
+    ) {
+      const request = enrollment.own_request;
+      this.#showScreen(`request ${JSON.stringify(request)}`, () => [
+        createRequestPanel(this.#store, request),
+      ]);
     } else if (identity.link_request) {
       const request = identity.link_request;
       const text = "On a device that you already use, open your account and choose Link a device.";
@@ -113,6 +125,7 @@ export class App {
         ...this.#store.extraBars,
         this.#membershipBar.element,
         this.#pendingExclusions.element,
+        this.#enrollmentBar.element,
         createBox("panes", this.#sidebar.element, this.#main),
       ]);
       this.#updateConversations();
@@ -150,6 +163,7 @@ export class App {
     this.#sidebar.update(conversation?.id);
     this.#urgentBar.update();
     this.#membershipBar.update();
+    this.#enrollmentBar.update();
     this.#pendingExclusions.update(() => true, 1);
     this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
     const unreadCount = conversations.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
@@ -175,6 +189,22 @@ export function createPanel(title, text, ...children) {
     createElement("h2", {}, title),
     createElement("p", {}, text),
     ...children,
+  );
+}
+
+/**
+ * @param {Store} store
+ * @param {import("../enrollment-api.js").OwnRequest} request
+ */
+function createRequestPanel(store, request) {
+  const { title, text, isOpen } = describeOwnRequest(request);
+  const issuer = createText("", request.link.issuer_name);
+  const code = createElement("code", {}, request.verification_code);
+  return createPanel(
+    title,
+    text,
+    isOpen && createElement("p", {}, issuer, " sees your request with the code ", code),
+    createButton("Use another link", () => openJoinDialog(store)),
   );
 }
 
