@@ -1,8 +1,37 @@
 //! A device without I/O. [`Engine`] performs every operation on the store, and [`DeviceCore`]
 //! combines it with the sync protocols in one state machine.
 //!
-//! The modules are layers, and each calls only those below it. `docs/architecture.md` lists them with
-//! their jobs, and `tests/layers.rs` checks them.
+//! A module calls only those below it in this table. Modules that commas separate never call each other.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `device_core` | Orders calls, commits and network steps |
+//! | `engine` | The methods of `Engine`, commits and backups |
+//! | `work`, `queries` | Run the queued tasks; combine several modules for a read |
+//! | `ingest` | Dispatches received events, and requests missing ones |
+//! | `identity`, `membership`, `messages` | What the user does with devices, members and messages |
+//! | `authoring` | Signs and submits control events and messages; rotates keys |
+//! | `processors` | Verifies and applies one event |
+//! | `standing` | Reacts to a changed group or own log |
+//! | `logs` | Stores and sends the users' device logs |
+//! | `history` | Applied messages, their marks and read state |
+//! | `permits` | Decides whether the device may seal or share a key |
+//! | `tasks` | Stores queued changes, removals, reviews and lookups |
+//! | `notices` | Seals and queues notices |
+//! | `members`, `copies` | Who is in a group; other copies of the store |
+//! | `transaction` | Lends the owners below to a rule |
+//! | `memory` | Owns the profile, the freshness of topics and the work queue |
+//! | `outbox` | Owns sends, drafts and the upload queue |
+//! | `groups` | Owns each group's view and keys |
+//! | `events` | Owns stored events, digests and imports |
+//!
+//! Above `transaction`, a rule is a function such as `rotation::rotate_key(transaction, topic, None)`.
+//! One file writes each table, and only its layer reads it. A query never writes.
+//!
+//! To cause work above itself, a function enqueues a task. `transaction.changed_groups` is drained
+//! before the commit, and `transaction.work` after the group's next sync.
+//!
+//! `tests/layers.rs` checks the imports, the tables and the queries.
 
 mod arguments;
 mod authoring;
