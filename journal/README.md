@@ -8,7 +8,7 @@ Each file records one decision or investigation: the problem, the options with t
 | What limits the system | [where-the-time-goes.md](where-the-time-goes.md), [scale-out.md](scale-out.md), [quorum-reads-in-storms.md](quorum-reads-in-storms.md) |
 | How a failure is hidden | [replica-sets.md](replica-sets.md), [leases.md](leases.md), [takeovers.md](takeovers.md) |
 | Why membership works as it does | [membership-rules.md](membership-rules.md), [sealing-check.md](sealing-check.md), [accepted-limits.md](accepted-limits.md) |
-| How the device is structured | [device-core.md](device-core.md), [live-commits.md](live-commits.md) |
+| How the device is structured | [device-core.md](device-core.md), [core-layers.md](core-layers.md), [live-commits.md](live-commits.md) |
 | How it is tested | [simulator.md](simulator.md), [seed-batches.md](seed-batches.md) |
 
 ## All entries
@@ -33,6 +33,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [concurrent-keys.md](concurrent-keys.md): Concurrent keys take turns
 - [concurrent-rounds.md](concurrent-rounds.md): Concurrent rounds, wraps in the confirmation, and stand-ins for full homes
 - [connection-trials.md](connection-trials.md): A third relay, and faster reconnection
+- [core-layers.md](core-layers.md): The rules of a device as functions in layers
 - [cost-of-correctness-fixes.md](cost-of-correctness-fixes.md): What the fixes of 0.2.0 cost together
 - [crate-structure.md](crate-structure.md): Splitting the device into crates
 - [deadline-review.md](deadline-review.md): Review of the delivery deadlines

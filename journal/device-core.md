@@ -71,16 +71,7 @@ The simulator has no LAN, file system or delayed replies, so only the runtime an
 
 ## What remains
 
-`Transaction` still has 553 methods in 74 files, and `Memory` 40 public fields. They are the rules: `membership` 192, `sealing` 82, `messages` 80,
-`keys` 68, `identity` 60 and `ingest` 45. `ingest`, `sealing` and `keys` were split from the lower layers, and still call each other in a cycle.
+The rules above these three layers were separated later; see [core-layers.md](core-layers.md).
 
-1. Give `Memory`'s freshness fields (`synced_topics` to `peer_synced_topics`) and `groups_with_work` an owner each, and `secrets` and `contact` a `Profile`.
-   Every module above needs those three, and none of them calls upward.
-2. Move the remaining tables into owners, file by file. `queued_changes` and `reviews` have the most readers. Add each finished directory to `LAYERS` in
-   `tests/layers.rs`, which lists what still crosses it.
-3. Break the one real recursion: `submit` applies an own event through `ingest`, whose `update_changed_groups` authors further events. Making those tasks
-   changes the order of events, so equal traces cannot show it correct. Only then can `membership`, `identity` and `messages` stop calling each other.
-
-Four queries outside the gate still read its tables, in `messages/duplicates.rs`, `keys/key_requests.rs`, `queries/status.rs` and `backup/integrity.rs`; so does `Retention`.
 The simulator needs a LAN model to use `Remote::Peer`, and a `FileSystem` to test the reserve and the detection of copies.
 A browser build still needs other cryptography than AWS-LC, and the waits of `Device` (`runtime/sync_check.rs`) without `Instant`.

@@ -88,14 +88,25 @@ fn is_within(module: &str, ancestor: &str) -> bool {
 /// Lists the modules that `module` names through `crate::` or `super::`. The root is `lib`.
 fn list_imports<'a>(modules: &'a Modules, module: &str) -> BTreeSet<&'a str> {
     let parent = module.rsplit_once("::").map_or(String::new(), |(it, _)| format!("{it}::"));
-    let words = modules[module].split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
-    let paths = words.filter_map(|word| match word.split_once("::")? {
-        ("crate", path) => Some(path.to_owned()),
-        ("super", path) => Some(format!("{parent}{path}")),
-        _ => None,
-    });
+    let is_separator = |it: char| !it.is_alphanumeric() && !"_:".contains(it);
+    let mut paths = Vec::new();
+    for (before, word, after) in list_words(&modules[module]) {
+        let prefix = match word {
+            "crate" => "",
+            "super" => &parent,
+            _ => continue,
+        };
+        let Some(rest) = after.strip_prefix("::").filter(|_| !before.ends_with(':')) else {
+            continue;
+        };
+        let (path, rest) = rest.split_at(rest.find(is_separator).unwrap_or(rest.len()));
+        let list = rest.strip_prefix('{').and_then(|list| list.split(';').next()).unwrap_or(" ");
+        assert!(!list.contains('{'), "{module} has a nested import, which this test cannot read");
+        let names = list.trim_end_matches([' ', '\n', ',', '}']).split(',').map(str::trim);
+        paths.extend(names.map(|name| format!("{prefix}{path}{name}")));
+    }
     let find_module = |path: String| modules.keys().rfind(|name| is_within(&path, name));
-    paths.map(|path| find_module(path).map_or("lib", String::as_str)).collect()
+    paths.into_iter().map(|path| find_module(path).map_or("lib", String::as_str)).collect()
 }
 
 /// Lists the words that follow one of the SQL `keywords`.
@@ -129,8 +140,7 @@ fn list_functions(code: &str) -> Vec<(&str, &str)> {
 #[test]
 fn module_imports_only_lower_layers() {
     let modules = read_modules("hoska-core");
-    for (module, code) in &modules {
-        assert!(!code.contains("crate::{"), "{module} has a nested import, which is not checked");
+    for module in modules.keys() {
         for import in list_imports(&modules, module) {
             let is_allowed = get_layer(import) < get_layer(module)
                 || get_top_module(import) == get_top_module(module);
@@ -142,10 +152,13 @@ fn module_imports_only_lower_layers() {
 #[test]
 fn imports_form_no_cycle() {
     let modules = read_modules("hoska-core");
+    let imports =
+        BTreeMap::from_iter(modules.keys().map(|it| (it.as_str(), list_imports(&modules, it))));
     let mut remaining = BTreeSet::from_iter(modules.keys());
     let is_leaf = |module: &str, remaining: &BTreeSet<&String>| {
-        let mut imports = list_imports(&modules, module).into_iter();
-        imports.all(|import| import == module || !remaining.contains(&import.to_owned()))
+        imports[module]
+            .iter()
+            .all(|&import| import == module || !remaining.contains(&import.to_owned()))
     };
     while let Some(&leaf) = remaining.iter().find(|module| is_leaf(module, &remaining)) {
         remaining.remove(leaf);
