@@ -85,9 +85,9 @@ impl Context {
         })
     }
 
-    /// A merger needs about a third of the time that the shards need for the same events.
+    /// The mergers need about a fifth of the time that the shards need for the same events.
     pub fn get_merger_count(&self) -> usize {
-        self.shard_count.div_ceil(2).max(2)
+        self.shard_count.div_ceil(2)
     }
 
     pub fn get_confirmation(&self) -> Confirmation {

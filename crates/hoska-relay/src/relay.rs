@@ -189,12 +189,14 @@ impl Relay {
             if messages.is_empty() {
                 return Ok(());
             }
-            for message in std::mem::take(&mut messages) {
+            let mut queue = VecDeque::from(std::mem::take(&mut messages));
+            while let Some(message) = queue.pop_front() {
                 match message {
                     Message::Router(input) => self.router.handle_input(input, now),
                     Message::Merger(index, batch) => {
                         self.mergers[index].handle_batch(batch);
-                        messages.append(self.mergers[index].messages());
+                        let outputs = self.mergers[index].messages().drain(..);
+                        outputs.rev().for_each(|output| queue.push_front(output));
                     }
                     Message::Shard(_, input) => self.shard.handle_input(input, now),
                     Message::Replica(input) => self.replica_inputs.push(input),

@@ -93,7 +93,8 @@ impl Workers {
 
     pub fn send_to_shard(&mut self, shard: usize, input: ShardInput) {
         self.shards[shard].probe.has_work = true;
-        self.messages.push(Message::Shard(shard, input));
+        // It then passes no delivery or answer, unless a merger is behind.
+        self.messages().push(Message::Shard(shard, input));
     }
 
     pub fn send_to_shards(&mut self, build_input: impl Fn() -> ShardInput) {

@@ -70,13 +70,14 @@ impl Dispatcher {
         if messages.is_empty() {
             return;
         }
-        let (mailboxes, mut due_mergers) = (&self.mailboxes, 0u64);
         for message in messages.drain(..) {
+            let mailboxes = &self.mailboxes;
             match message {
                 Message::Router(input) => self.router.push(Command::Input(input)),
                 Message::Merger(index, batch) => {
-                    let is_due = mailboxes.mergers[index].send(batch, self.has_spare_capacity);
-                    due_mergers |= u64::from(is_due) << index;
+                    if mailboxes.mergers[index].send(batch, self.has_spare_capacity) {
+                        self.run_merger(index);
+                    }
                 }
                 Message::Shard(index, input) => self.shards[index].push(Command::Input(input)),
                 Message::Replica(input) => self.replica.push(input),
@@ -86,6 +87,7 @@ impl Dispatcher {
                 Message::Dial(id) => drop(mailboxes.dials.try_send(id)),
             }
         }
+        let mailboxes = &self.mailboxes;
         mailboxes.replica.send(self.replica.drain(..));
         mailboxes.router.send_batch(&mut self.router, true);
         for (index, commands) in self.shards.iter_mut().enumerate() {
@@ -106,9 +108,6 @@ impl Dispatcher {
             } else if mailbox.queue_batch(commands, is_urgent) {
                 self.due_shards.push(index);
             }
-        }
-        for index in (0..mailboxes.mergers.len()).filter(|index| due_mergers >> index & 1 == 1) {
-            self.run_merger(index);
         }
     }
 
