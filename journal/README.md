@@ -34,6 +34,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [concurrent-rounds.md](concurrent-rounds.md): Concurrent rounds, wraps in the confirmation, and stand-ins for full homes
 - [connection-trials.md](connection-trials.md): A third relay, and faster reconnection
 - [core-layers.md](core-layers.md): The rules of a device as functions in layers
+- [corrections.md](corrections.md): Edits and retractions
 - [cost-of-correctness-fixes.md](cost-of-correctness-fixes.md): What the fixes of 0.2.0 cost together
 - [crate-structure.md](crate-structure.md): Splitting the device into crates
 - [deadline-review.md](deadline-review.md): Review of the delivery deadlines
@@ -112,6 +113,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [saturated-networks.md](saturated-networks.md): Degrading in proportion on a saturated network
 - [scale-out.md](scale-out.md): Scale-out: one pusher, and what still grows with the network
 - [sealing-check.md](sealing-check.md): One sealing check
+- [search.md](search.md): Searching messages
 - [second-membership-check.md](second-membership-check.md): An independent check of the mechanisms added after `6391715`
 - [seed-batches.md](seed-batches.md): New seeds on every commit
 - [separate-compositions.md](separate-compositions.md): Each unsent message is its own composition

@@ -32,6 +32,12 @@ acknowledgment. Reading does not dismiss: a message can scroll past an unattende
 message is `after_removal`, since a removed member could otherwise raise 20,000 alarms. The cost: an honest urgent
 message that a removal did not cover loses its mark.
 
+## Sharing among a user's devices
+
+A device sends its siblings a notice with the short IDs of what it has marked. A position in the group would be shorter, but would cover a late arrival that nobody has seen.
+An event in the group would tell all members what the user has read. The union of sets converges in any order, and a mark that precedes its message waits in a table.
+Dismissals of urgent messages are not shared, so a phone in a pocket keeps its red bar.
+
 ## Migration
 
 Version 1 buckets count read messages too, and SQL cannot tell authors apart. The script lists the epochs that need the

@@ -53,6 +53,11 @@ impl Limit {
         self.limit.unwrap_or(Self::DEFAULT_PAGE_LENGTH)
     }
 
+    /// Returns the length of a list whose route states its own default.
+    pub fn get_length_or(&self, default: usize) -> usize {
+        self.limit.unwrap_or(default)
+    }
+
     /// Returns the length of a list without a cursor.
     pub fn get_list_length(&self) -> usize {
         self.limit.unwrap_or(MAX_PAGE_LENGTH)

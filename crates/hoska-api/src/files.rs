@@ -60,6 +60,9 @@ struct DownloadOptions {
     /// Requests no missing chunks.
     #[serde(default)]
     only_stored: bool,
+    /// Requests none if the user has deleted the file. Set it for a download that nobody asked for.
+    #[serde(default)]
+    skip_deleted: bool,
 }
 
 /// An attachment that is being fetched.
@@ -69,6 +72,9 @@ pub struct DownloadProgress {
     pub received_count: usize,
     /// All chunks.
     pub chunk_count: usize,
+    /// Whether this request has started or continued the download.
+    #[serde(default)]
+    pub is_requested: bool,
 }
 
 /// The bytes of a file.
@@ -139,13 +145,19 @@ async fn send_file(
 async fn read_attachment(
     State(device): State<Device>,
     Path((group_id, event_id)): Path<(GroupId, EventId)>,
-    Query(DownloadOptions { only_stored }): Query<DownloadOptions>,
+    Query(DownloadOptions { only_stored, skip_deleted }): Query<DownloadOptions>,
 ) -> Result<Response, Error> {
-    let read = if only_stored { Engine::read_stored_attachment } else { Engine::read_attachment };
-    Ok(match device.call(move |engine| read(engine, group_id, event_id)).await? {
+    let read = move |engine: &mut Engine| {
+        if only_stored || (skip_deleted && engine.is_attachment_deleted(group_id, event_id)?) {
+            return Ok((engine.read_stored_attachment(group_id, event_id)?, false));
+        }
+        Ok((engine.read_attachment(group_id, event_id)?, true))
+    };
+    let (content, is_requested) = device.call(read).await?;
+    Ok(match content {
         AttachmentContent::Complete(bytes) => FileBytes(bytes).into_response(),
         AttachmentContent::Partial { received_count, chunk_count } => {
-            let progress = DownloadProgress { received_count, chunk_count };
+            let progress = DownloadProgress { received_count, chunk_count, is_requested };
             (StatusCode::ACCEPTED, Json(progress)).into_response()
         }
     })

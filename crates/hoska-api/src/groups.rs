@@ -58,6 +58,14 @@ struct AdditionFilter {
     only_failed: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct UnreadFilter {
+    /// Lists only the groups with an urgent mark, and the unmuted ones with an unread message.
+    #[serde(default)]
+    unread: bool,
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_groups, create_group))
@@ -68,10 +76,20 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(remove_user))
 }
 
-/// Lists groups.
-#[utoipa::path(get, path = "/v1/groups", params(Limit), responses((status = OK, body = GroupList)))]
-async fn list_groups(State(device): State<Device>, limit: Limit) -> Result<Json<GroupList>, Error> {
+/// Lists groups, the pinned ones first.
+#[utoipa::path(
+    get,
+    path = "/v1/groups",
+    params(UnreadFilter, Limit),
+    responses((status = OK, body = GroupList))
+)]
+async fn list_groups(
+    State(device): State<Device>,
+    Query(UnreadFilter { unread }): Query<UnreadFilter>,
+    limit: Limit,
+) -> Result<Json<GroupList>, Error> {
     let mut groups = device.call(Engine::list_groups).await?;
+    groups.retain(|group| !unread || group.needs_attention());
     groups.truncate(limit.get_list_length());
     Ok(Json(GroupList { groups }))
 }

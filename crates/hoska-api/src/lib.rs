@@ -4,9 +4,11 @@
 //! therefore use [`hoska_device::executor`] for tasks and timers.
 
 pub mod administration;
+pub mod attention;
 mod blocking;
 mod body_budget;
 pub mod compositions;
+pub mod corrections;
 pub mod devices;
 pub mod enrollment;
 mod error;
@@ -21,11 +23,13 @@ pub mod operations;
 pub mod push;
 mod qr_codes;
 pub mod read_markers;
+pub mod record;
 #[cfg(feature = "relay-errors")]
 mod relay_errors;
 mod response;
 pub mod rosters;
 pub mod sealing;
+mod search;
 pub mod storage;
 mod text;
 pub mod transfer;
@@ -59,6 +63,10 @@ fn collect_routes() -> Routes {
         .merge(administration::build_routes())
         .merge(sealing::build_routes())
         .merge(messages::build_routes())
+        .merge(corrections::build_routes())
+        .merge(search::build_routes())
+        .merge(record::build_routes())
+        .merge(attention::build_routes())
         .merge(files::build_routes())
         .merge(read_markers::build_routes())
         .merge(push::build_routes())

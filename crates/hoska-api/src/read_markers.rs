@@ -1,4 +1,4 @@
-//! Which messages the user has read on this device.
+//! Which messages the user has read.
 
 use axum::Json;
 use axum::extract::State;
@@ -52,7 +52,7 @@ async fn count_unread(
     Ok(Json(device.call(move |engine| engine.count_unread(group_id, before)).await?))
 }
 
-/// Marks a group's messages as read on this device, and returns the group's new list entry.
+/// Marks a group's messages as read on all devices of the user, and returns the group's new list entry.
 #[utoipa::path(
     post,
     path = "/v1/groups/{group_id}/read",

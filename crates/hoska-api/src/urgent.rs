@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::NoContent;
 use hoska_device::Device;
-use hoska_device::model::{EventId, GroupId, UrgentMessages};
+use hoska_device::model::{EventId, GroupId, Sequence, UrgentMessages};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -18,6 +18,9 @@ use crate::Error;
 pub struct Dismissal {
     /// Up to 10,000 messages. Those without a mark are ignored.
     pub event_ids: Vec<EventId>,
+    /// An edit with a higher `sequence` keeps its mark, because the user has not seen it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_sequence: Option<Sequence>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -56,8 +59,8 @@ async fn list_urgent_messages(
 )]
 async fn dismiss_urgent_marks(
     State(device): State<Device>,
-    JsonBody(Dismissal { event_ids }): JsonBody<Dismissal>,
+    JsonBody(Dismissal { event_ids, max_sequence }): JsonBody<Dismissal>,
 ) -> Result<NoContent, Error> {
-    device.call(move |engine| engine.dismiss_urgent_marks(&event_ids)).await?;
+    device.call(move |engine| engine.dismiss_seen_urgent_marks(&event_ids, max_sequence)).await?;
     Ok(NoContent)
 }

@@ -56,6 +56,7 @@ mod processors;
 mod queries;
 mod row_cache;
 mod rows;
+mod search;
 mod standing;
 mod suspensions;
 mod sync_clock;
@@ -75,3 +76,4 @@ pub use self::engine::{
 pub use self::environment::Environment;
 pub use self::memory::change_batches::MAX_BATCH_DELAY;
 pub use self::permits::admission::Admission;
+pub use self::search::query::MessageSearch;

@@ -60,6 +60,21 @@ pub fn send_notice(
     }
 }
 
+/// Like [`send_notice`], for one of many notices that must not delay an urgent message.
+pub fn send_minor_notice(
+    transaction: &mut Transaction,
+    recipient: &DeviceKeys,
+    notice: &Notice,
+) -> Result<(), Error> {
+    let upload_count = transaction.uploads.count_new_uploads();
+    send_notice(transaction, recipient, notice)?;
+    // Nothing is queued for a recipient with an invalid key.
+    if transaction.uploads.count_new_uploads() != upload_count {
+        transaction.uploads.demote_last_notice()?;
+    }
+    Ok(())
+}
+
 pub fn submit_notice(transaction: &mut Transaction, envelope: &Envelope) -> Result<(), Error> {
     transaction.uploads.queue_own_upload(envelope, None)?;
     store_own_notice(transaction, envelope)

@@ -22,7 +22,7 @@ const LAYERS: &[&[&str]] = &[
     &["processors"],
     &["authoring"],
     &["identity", "membership", "messages"],
-    &["ingest"],
+    &["ingest", "search"],
     &["queries", "work"],
     &["engine"],
     &["device_core"],

@@ -4,6 +4,7 @@
 //! [`Device`] runs an engine on a thread and synchronizes it with relays and other devices.
 
 pub mod executor;
+pub mod record;
 mod runtime;
 pub mod setup;
 pub mod transfer;

@@ -4,13 +4,17 @@
 //! the same types and field names. `docs/embedding.md` describes how to build and use it.
 
 mod administration;
+mod attention;
 mod compositions;
+mod corrections;
 mod device;
 mod enrollment;
 mod error;
 mod provision;
 mod reading;
+mod record;
 mod sealing;
+mod search;
 mod storage;
 mod text;
 mod transfer;

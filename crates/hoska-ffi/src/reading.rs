@@ -96,9 +96,14 @@ impl Device {
         self.call(move |engine| engine.list_urgent_messages(group_id, limit as usize)).await
     }
 
-    /// Removes the urgent marks of these messages.
-    async fn dismiss_urgent_marks(&self, event_ids: Vec<EventId>) -> Result<(), HoskaError> {
-        self.call(move |engine| engine.dismiss_urgent_marks(&event_ids)).await
+    /// Removes the urgent marks of these messages. An edit above `max_sequence` keeps its mark.
+    #[uniffi::method(default(max_sequence = None))]
+    async fn dismiss_urgent_marks(
+        &self,
+        event_ids: Vec<EventId>,
+        max_sequence: Option<Sequence>,
+    ) -> Result<(), HoskaError> {
+        self.call(move |engine| engine.dismiss_seen_urgent_marks(&event_ids, max_sequence)).await
     }
 
     /// Lists the users to whom this device addressed an urgent or direct message.

@@ -102,6 +102,8 @@ struct GroupSummary {
     outbox: OutboxCounts,
     read_sequence: Sequence,
     last_sequence: Sequence,
+    is_pinned: bool,
+    is_muted: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -210,6 +212,7 @@ struct Operation {
     blocker: Option<SealingBlocker>,
     sealed_unsynced: bool,
     last_sync_ms: Option<u64>,
+    correction: Option<QueuedCorrection>,
 }
 
 #[uniffi::remote(Record)]
@@ -243,6 +246,7 @@ impl From<AttachmentContent> for Download {
 struct Message {
     event_id: EventId,
     sequence: Sequence,
+    epoch: u32,
     author_user_id: UserId,
     author_name: String,
     author_device_id: DeviceId,
@@ -260,6 +264,8 @@ struct Message {
     recipient_count: Option<u32>,
     is_unread: bool,
     has_urgent_mark: bool,
+    edit: Option<Correction>,
+    retraction: Option<Correction>,
 }
 
 #[uniffi::remote(Enum)]
@@ -289,6 +295,7 @@ enum EventKind {
     Membership,
     Key,
     Message,
+    Correction,
     Chunk,
     Notice,
 }
@@ -304,6 +311,7 @@ struct FeedEntry {
     reason: Option<String>,
     is_duplicate: bool,
     membership: Option<MembershipEvent>,
+    target_event_id: Option<EventId>,
 }
 
 #[uniffi::remote(Record)]

@@ -195,16 +195,20 @@ impl Batch<'_> {
             .connection
             .prepare_cached("SELECT * FROM gate_entries WHERE sequence > ? ORDER BY sequence")?;
         let rows = statement.query_map([after.min(self.counters.last_sequence)], Entry::read)?;
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
-        for entry in rows.take(max_count) {
-            let entry = entry?;
-            byte_count += entry.payload.len();
-            entries.push(entry);
-            if byte_count >= max_bytes {
-                break;
-            }
-        }
-        Ok(entries)
+        collect_entries(rows.take(max_count), max_bytes)
+    }
+
+    /// Like [`Self::read_feed`], for the entries in `range` by descending sequence.
+    pub fn read_feed_backward(
+        &self,
+        range: std::ops::RangeInclusive<u64>,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Error> {
+        let query = "SELECT * FROM gate_entries WHERE sequence BETWEEN ? AND ? ORDER BY 1 DESC";
+        let mut statement = self.connection.prepare_cached(query)?;
+        let rows = statement.query_map([range.start(), range.end()], Entry::read)?;
+        collect_entries(rows.take(max_count), max_bytes)
     }
 
     /// Replaces the payload of a settled or held event with a more complete copy.
@@ -258,4 +262,21 @@ impl Batch<'_> {
         )?;
         Ok(())
     }
+}
+
+/// Stops after the entry with which the payloads reach `max_bytes`.
+fn collect_entries(
+    rows: impl Iterator<Item = rusqlite::Result<Entry>>,
+    max_bytes: usize,
+) -> Result<Vec<Entry>, Error> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    for entry in rows {
+        let entry = entry?;
+        byte_count += entry.payload.len();
+        entries.push(entry);
+        if byte_count >= max_bytes {
+            break;
+        }
+    }
+    Ok(entries)
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Grows whenever a release understands a new kind of extension or content. A device then evaluates
 /// again what it has held or ignored.
-pub const EXTENSION_LEVEL: u32 = 5;
+pub const EXTENSION_LEVEL: u32 = 6;
 
 /// An item that a release can skip without understanding it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

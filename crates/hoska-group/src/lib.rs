@@ -61,11 +61,12 @@ pub use identity::{
 };
 pub use identity::{find_contacts, normalize_characters};
 pub use membership::{
-    Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SyncProgress, View,
+    ChangeSummary, Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SummaryKind,
+    SyncProgress, View,
 };
 pub use message::{
-    Attachment, Content, Location, Message, MessageBatch, MessageDraft, OperationId, open_message,
-    seal_message, verify_messages,
+    Attachment, Content, Correction, Location, Message, MessageBatch, MessageDraft, OperationId,
+    Replacement, open_message, seal_message, verify_messages,
 };
 pub use notice::{
     DeviceLabel, MAX_SHARED_KEYS, Notice, NoticeItem, ReceivedNotice, RemovalReport, SharedKey,

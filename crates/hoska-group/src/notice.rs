@@ -186,6 +186,15 @@ pub enum NoticeItem {
         /// The decision.
         answer: EnrollmentAnswer,
     },
+    /// For a sibling: the user has read these messages.
+    ReadMarks {
+        /// The user's log, which proves that the sender is a sibling.
+        log: UserLog,
+        /// The group.
+        group: Topic,
+        /// The messages.
+        ids: Vec<hoska_wire::ShortId>,
+    },
 }
 
 impl NoticeItem {

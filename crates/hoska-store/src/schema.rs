@@ -42,7 +42,12 @@ const MIGRATIONS: [&[&str]; 9] = [
         include_str!("schema/v7/sealing.sql"),
     ],
     &[include_str!("schema/v8/sealing.sql")],
-    &[include_str!("schema/v9/enrollment.sql"), include_str!("schema/v9/keys.sql")],
+    &[
+        include_str!("schema/v9/attention.sql"),
+        include_str!("schema/v9/corrections.sql"),
+        include_str!("schema/v9/enrollment.sql"),
+        include_str!("schema/v9/keys.sql"),
+    ],
 ];
 
 /// The value of `PRAGMA user_version` in a current store.

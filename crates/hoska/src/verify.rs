@@ -80,6 +80,7 @@ mod tests {
             reason: None,
             is_duplicate: false,
             membership: None,
+            target_event_id: None,
         }
     }
 

@@ -11,8 +11,8 @@ static FILES: Dir = include_dir!("$CARGO_MANIFEST_DIR/web/public");
 /// Allows only the client's own files and its API. Trusted Types without a policy make every
 /// assignment of a string to `innerHTML` or a similar sink throw.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+    img-src 'self' blob:; media-src blob:; connect-src 'self'; base-uri 'none'; \
+    form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
 /// Builds one route per file. The files have no secrets, so they need no token.
 pub(crate) fn build_routes<State: Clone + Send + Sync + 'static>() -> Router<State> {

@@ -34,6 +34,8 @@ pub enum EventKind {
     Key,
     /// A message.
     Message,
+    /// An applied edit or retraction. Read its `target_event_id` again after each of its entries.
+    Correction,
     /// A part of an attachment.
     Chunk,
     /// An invitation, device link, user log, key share or acknowledgment for one device.
@@ -65,6 +67,9 @@ pub struct FeedEntry {
     /// What an applied create, membership or key event changes, unless it only rotates the key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub membership: Option<MembershipEvent>,
+    /// The message that a correction names. It may arrive later, or be unreadable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target_event_id: Option<EventId>,
 }
 
 /// The author and the content of a control event. The rules can void it, also later, so only the

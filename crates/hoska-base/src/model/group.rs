@@ -142,6 +142,19 @@ pub struct GroupSummary {
     pub read_sequence: Sequence,
     /// The feed sequence of the group's latest event, by which groups sort by activity.
     pub last_sequence: Sequence,
+    /// Whether this device lists it before the others.
+    #[serde(default)]
+    pub is_pinned: bool,
+    /// Whether only its urgent messages may alert the user of this device.
+    #[serde(default)]
+    pub is_muted: bool,
+}
+
+impl GroupSummary {
+    /// Returns whether it has an urgent mark, or an unread message and is not muted.
+    pub fn needs_attention(&self) -> bool {
+        self.urgent_count > 0 || (self.unread_count > 0 && !self.is_muted)
+    }
 }
 
 /// The sends of a group that are not saved, by state, and its failed membership changes.

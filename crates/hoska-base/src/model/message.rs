@@ -71,13 +71,17 @@ pub struct Message {
     pub event_id: EventId,
     /// Its `applied` entry in the feed.
     pub sequence: Sequence,
+    /// The epoch of its key, which orders it among the group's changes.
+    #[serde(default)]
+    pub epoch: u32,
     /// The author.
     pub author_user_id: UserId,
     /// The author's display name when the message was sent.
     pub author_name: String,
     /// The author's device.
     pub author_device_id: DeviceId,
-    /// `None` for a type of content that this release does not know.
+    /// The text after any `edit`. `None` after a `retraction`, and for a type of content that this
+    /// release does not know.
     pub text: Option<String>,
     /// The message that this one replies to.
     pub parent: Option<EventId>,
@@ -108,6 +112,30 @@ pub struct Message {
     pub is_unread: bool,
     /// Whether it is another user's urgent message that has not been dismissed on this device.
     pub has_urgent_mark: bool,
+    /// The edit that has supplied `text`. The receipts are then those of that edit.
+    #[serde(default)]
+    pub edit: Option<Correction>,
+    /// The retraction that has removed `text`, `location` and `attachment`.
+    #[serde(default)]
+    pub retraction: Option<Correction>,
+}
+
+/// An edit or retraction that counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Correction {
+    /// Its own event.
+    pub event_id: EventId,
+    /// Its `applied` entry in the feed.
+    pub sequence: Sequence,
+    /// The message's author or, for a retraction, an admin.
+    pub user_id: UserId,
+    /// That user's display name at the time.
+    pub name: String,
+    /// That user's clock, in milliseconds since 1970.
+    pub sent_at_ms: u64,
+    /// The send that this device has for it.
+    pub operation_id: Option<super::OperationId>,
 }
 
 /// The direction of paging through the display order.

@@ -1,5 +1,6 @@
 //! The values that applications pass to and get from a device. They serialize as the HTTP API.
 
+mod attention;
 mod composition;
 mod enrollment;
 mod feed;
@@ -9,7 +10,9 @@ mod invitees;
 mod message;
 mod operation;
 mod reading;
+mod record;
 mod sealing;
+mod search;
 mod status;
 mod storage;
 mod transfer;
@@ -17,6 +20,7 @@ mod transfer;
 pub use hoska_group::{DeviceId, OperationId, UserId};
 pub use hoska_wire::{EventId, RelayId};
 
+pub use self::attention::*;
 pub use self::composition::*;
 pub use self::enrollment::*;
 pub use self::feed::*;
@@ -26,7 +30,9 @@ pub use self::invitees::*;
 pub use self::message::*;
 pub use self::operation::*;
 pub use self::reading::*;
+pub use self::record::*;
 pub use self::sealing::*;
+pub use self::search::*;
 pub use self::status::*;
 pub use self::storage::*;
 pub use self::transfer::*;

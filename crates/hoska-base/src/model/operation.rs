@@ -57,4 +57,17 @@ pub struct Operation {
     /// With `sealed_unsynced`, the last confirmation before that, in milliseconds since 1970.
     #[serde(default)]
     pub last_sync_ms: Option<u64>,
+    /// Set if a queued or failed draft is an edit or a retraction.
+    #[serde(default)]
+    pub correction: Option<QueuedCorrection>,
+}
+
+/// An edit or retraction that is not sealed. The message is unchanged until then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct QueuedCorrection {
+    /// The message.
+    pub target_event_id: EventId,
+    /// False for an edit.
+    pub is_retraction: bool,
 }

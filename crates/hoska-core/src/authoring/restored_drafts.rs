@@ -212,5 +212,8 @@ fn list_sent_copies(
 }
 
 pub fn hash_draft(draft: &Draft) -> [u8; 32] {
-    blake3::hash(&codec::encode(draft)).into()
+    let mut bytes = codec::encode(draft);
+    // A cancellation from before store version 9 has hashed the draft without this field.
+    bytes.pop_if(|_| draft.correction.is_none());
+    blake3::hash(&bytes).into()
 }

@@ -59,7 +59,7 @@ pub fn seal_operation(
 ) -> Result<(), Error> {
     let Draft { parent, class, sent_at_seconds, .. } = draft;
     let topic = sealer.permit.get_topic();
-    let mut current = select_key(transaction, sealer, parent.map(|(_, key_id)| key_id))?;
+    let mut current = select_key(transaction, sealer, draft.get_required_key())?;
     debug_assert!(
         transaction.groups.get_joined_group(topic)?.contains(current.key.view.id),
         "the selected key is not one of group {topic}, for which the permit is"

@@ -2,6 +2,7 @@
 
 mod clock;
 mod delayed_replies;
+mod idle_schedule;
 mod interface;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,6 +17,7 @@ use hoska_wire::Topic;
 
 use self::clock::Clock;
 use self::delayed_replies::DelayedReplies;
+use self::idle_schedule::IdleSchedule;
 use self::interface::OutputQueue;
 pub use self::interface::{Call, Command, CoreOptions, Input, Output, Remote, Reply, WorkBudget};
 use crate::engine::Engine;
@@ -55,6 +57,7 @@ pub struct DeviceCore {
     phase: Option<Phase>,
     outputs: VecDeque<Output>,
     delayed_replies: DelayedReplies,
+    idle_schedule: IdleSchedule,
     /// What the last iteration spent outside calls. Calls get as much, so a backlog or a slow disk
     /// cannot starve them.
     call_budget: Duration,
@@ -113,6 +116,7 @@ impl DeviceCore {
             phase: None,
             outputs: VecDeque::new(),
             delayed_replies: DelayedReplies::default(),
+            idle_schedule: IdleSchedule::default(),
             call_budget: Duration::ZERO,
             work_budget: options.work_budget,
             work_retry_time: Time::ZERO,
@@ -368,6 +372,7 @@ impl DeviceCore {
     fn finish_iteration(&mut self, start_sequence: Sequence) {
         let needs_step = self.advance_wrap_audit() | self.update_peers(start_sequence);
         self.report_progress(self.clock.get_time());
+        self.idle_schedule.run_step(&mut self.engine, self.clock.get_time());
         let deadlines = [
             needs_step.then_some(Time::ZERO),
             self.client.get_deadline(),
@@ -375,6 +380,7 @@ impl DeviceCore {
             self.get_work_time(),
             self.get_audit_time(),
             self.delayed_replies.get_deadline(),
+            self.idle_schedule.get_deadline(),
         ];
         self.deadline = deadlines.into_iter().flatten().min();
         self.clock.finish_step();

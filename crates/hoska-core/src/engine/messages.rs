@@ -49,6 +49,15 @@ impl Engine {
         })
     }
 
+    /// Returns whether the user has deleted the file of a message from this device.
+    pub fn is_attachment_deleted(
+        &mut self,
+        group_id: GroupId,
+        event_id: EventId,
+    ) -> Result<bool, Error> {
+        self.transact(|it| attachments::is_attachment_deleted(it, group_id, event_id))
+    }
+
     /// Lists up to `limit` messages that follow `cursor` in the given direction.
     pub fn list_messages(
         &mut self,
@@ -148,9 +157,22 @@ impl Engine {
 
     /// Removes the urgent marks of these messages. A message without one is ignored.
     pub fn dismiss_urgent_marks(&mut self, event_ids: &[EventId]) -> Result<(), Error> {
+        self.dismiss_seen_urgent_marks(event_ids, None)
+    }
+
+    /// Like [`Self::dismiss_urgent_marks`]. An edit above `max_sequence` keeps its mark, because the
+    /// user has not seen it.
+    pub fn dismiss_seen_urgent_marks(
+        &mut self,
+        event_ids: &[EventId],
+        max_sequence: Option<Sequence>,
+    ) -> Result<(), Error> {
         check_length("event_ids", event_ids.len(), MAX_PAGE_LENGTH)?;
+        let max_sequence = max_sequence.unwrap_or(Sequence::MAX);
         self.transact(|transaction| {
-            event_ids.iter().try_for_each(|&id| urgent_marks::delete_urgent_mark(transaction, id))
+            event_ids
+                .iter()
+                .try_for_each(|&id| urgent_marks::dismiss_message(transaction, id, max_sequence))
         })
     }
 

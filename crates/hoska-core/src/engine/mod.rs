@@ -5,9 +5,11 @@ mod administration;
 pub mod backup;
 mod commit;
 mod compositions;
+mod conversations;
 mod enrollment;
 pub(crate) mod group_commit;
 mod identity;
+mod idle_work;
 mod invitees;
 mod marker;
 mod membership;
@@ -20,6 +22,7 @@ pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 pub use self::transfer::ExportCursor;
 mod queries;
+mod search;
 mod staging;
 mod storage;
 mod sync_check;
@@ -75,6 +78,7 @@ pub struct Engine {
     redo_log: RedoLog,
     reserve: Reserve,
     sync_state: SyncState,
+    idle_work: idle_work::IdleWork,
     migration: Migration,
     /// Must be dropped after `connection`.
     backup_source: BackupSource,
@@ -314,6 +318,7 @@ impl Engine {
             gate,
             reserve: Reserve::open(directory, &connection)?,
             sync_state: SyncState::default(),
+            idle_work: Default::default(),
             migration: if connection.is_autocommit() {
                 Migration::Committed
             } else {

@@ -14,6 +14,7 @@ use crate::arguments::check_limit;
 use crate::copies;
 use crate::engine::Engine;
 use crate::events::ConditionKind;
+use crate::history::correction_table::Corrections;
 use crate::history::duplicates;
 use crate::identity::expected_user::find_expected_user;
 use crate::identity::recovery::describe_excess_devices;
@@ -44,10 +45,13 @@ impl Engine {
                     transaction.gate.read_feed(after, limit - entries.len(), MAX_READ_BYTES)?;
                 let last = page.last().map_or(after, |entry| entry.sequence);
                 let duplicates = duplicates::list_duplicate_entries(transaction, after, last)?;
+                let targets = Corrections::new(*transaction.gate).list_feed_targets(after, last)?;
                 for entry in page {
                     after = entry.sequence;
                     let is_duplicate = duplicates.binary_search(&after).is_ok();
-                    entries.push(feed::build_feed_entry(transaction, entry, is_duplicate)?);
+                    let index = targets.binary_search_by_key(&after, |&(sequence, _)| sequence);
+                    let target = index.ok().map(|index| targets[index].1);
+                    entries.push(feed::build_feed_entry(transaction, entry, is_duplicate, target)?);
                 }
             }
             Ok(entries)
@@ -77,7 +81,7 @@ impl Engine {
         })
     }
 
-    /// Lists the groups in which the user is or was a member, by ID, except deleted ones.
+    /// Lists the groups in which the user is or was a member, except deleted ones: the pinned ones first, then by ID.
     pub fn list_groups(&mut self) -> Result<Vec<GroupSummary>, Error> {
         self.transact(summaries::list_groups)
     }

@@ -69,16 +69,8 @@ pub fn send_acknowledgments(transaction: &mut Transaction) -> Result<(), Error> 
             ids.extend((!marks::is_marked_late(transaction, id)?).then_some(id));
         }
         for ids in ids.chunks(MAX_ACKNOWLEDGED_IDS) {
-            let upload_count = transaction.uploads.count_new_uploads();
-            notices::send_notice(
-                transaction,
-                &recipient,
-                &Notice::Acknowledgment { group, ids: ids.to_vec() },
-            )?;
-            // Nothing is queued for a recipient with an invalid key.
-            if transaction.uploads.count_new_uploads() != upload_count {
-                transaction.uploads.demote_last_notice()?;
-            }
+            let notice = Notice::Acknowledgment { group, ids: ids.to_vec() };
+            notices::send_minor_notice(transaction, &recipient, &notice)?;
         }
     }
     Ok(())

@@ -7,6 +7,7 @@ use hoska_group::{Attachment, Content};
 use hoska_store::reserve::Priority;
 use hoska_wire::{EventId, Topic};
 
+use crate::history::corrections;
 use crate::history::draft_identity::DraftIdentity;
 use crate::history::{duplicates, retention, stored};
 use crate::transaction::Transaction;
@@ -32,12 +33,30 @@ pub fn list_manifests(
     Ok(manifests)
 }
 
+/// Returns whether the user has deleted any part of the file of the message `id`.
+pub fn is_attachment_deleted(
+    transaction: &mut Transaction,
+    topic: Topic,
+    id: EventId,
+) -> Result<bool, Error> {
+    for chunk_id in list_manifests(transaction, topic, id)?.into_iter().flat_map(|it| it.chunks) {
+        if transaction.records.is_pruned(chunk_id)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 pub fn read_attachment(
     transaction: &mut Transaction,
     topic: Topic,
     id: EventId,
     requests_chunks: bool,
 ) -> Result<AttachmentContent, Error> {
+    let message = stored::get_stored_message(transaction, topic, id)?;
+    if corrections::is_retracted(transaction, &message)? {
+        return Err(Error::from_unknown_id("attachment of retracted message", id));
+    }
     let mut downloads = Vec::new();
     for manifest in list_manifests(transaction, topic, id)? {
         match list_missing_chunks(transaction, id, &manifest)? {

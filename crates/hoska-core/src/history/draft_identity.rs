@@ -38,6 +38,7 @@ impl<'a> DraftIdentity<'a> {
                 codec::encode(&(2, name, media_type, size, caption))
             }
             Content::Chunk(bytes) => codec::encode(&(3, bytes)),
+            Content::Correction(correction) => codec::encode(&(5, correction)),
             Content::Unknown { content_type, payload } => {
                 codec::encode(&(4, content_type, payload))
             }

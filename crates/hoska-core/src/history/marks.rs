@@ -48,7 +48,7 @@ pub(super) fn delete_late_mark(transaction: &Transaction, id: EventId) -> Result
     Ok(())
 }
 
-pub(super) fn is_hidden_duplicate(transaction: &Transaction, id: EventId) -> Result<bool, Error> {
+pub fn is_hidden_duplicate(transaction: &Transaction, id: EventId) -> Result<bool, Error> {
     Ok(transaction.gate.has_row("SELECT 1 FROM hidden_duplicates WHERE id = ?", [id.0])?)
 }
 
@@ -65,13 +65,15 @@ pub(super) fn set_hidden_mark(
     Ok(transaction.gate.execute(statement, [id.0])? > 0)
 }
 
-/// Lists the late messages and hidden duplicates under the keys of `positions`.
+/// Lists the late messages, the duplicates and the targets of corrections under the keys of `positions`.
 pub fn list_marked_ids(
     transaction: &Transaction,
     positions: &[Position],
 ) -> Result<HashSet<EventId>, Error> {
     let query = "SELECT id FROM late_messages WHERE id BETWEEN ?1 AND ?2
-                 UNION ALL SELECT id FROM hidden_duplicates WHERE id BETWEEN ?1 AND ?2";
+                 UNION ALL SELECT id FROM hidden_duplicates WHERE id BETWEEN ?1 AND ?2
+                 UNION ALL SELECT id FROM draft_copies WHERE id BETWEEN ?1 AND ?2
+                 UNION ALL SELECT target FROM corrections WHERE target BETWEEN ?1 AND ?2";
     let mut ids = HashSet::default();
     for prefix in BTreeSet::from_iter(positions.iter().map(|it| it.id.key_prefix())) {
         let (first, last) = EventId::bound_prefix(&prefix.0);

@@ -48,7 +48,7 @@ pub fn list_positions(
     Ok(positions)
 }
 
-/// Skips duplicates of a draft, and messages of another key that has the same prefix.
+/// Skips corrections, duplicates of a draft, and messages of another key that has the same prefix.
 pub fn find_shown_message(
     transaction: &mut Transaction,
     topic: Topic,
@@ -65,7 +65,8 @@ pub fn find_unhidden_message(
 ) -> Result<Option<StoredMessage>, Error> {
     let message = stored::find_message(transaction, topic, position.id);
     let message = stored::skip_damaged(transaction, message)?.flatten();
-    let Some(message) = message.filter(|found| found.envelope.header().epoch == position.epoch)
+    let Some(message) = message
+        .filter(|found| found.envelope.header().epoch == position.epoch && !found.is_correction())
     else {
         return Ok(None);
     };

@@ -7,7 +7,7 @@
 
 use hoska_base::Error;
 use hoska_base::model::Sequence;
-use hoska_wire::{Class, Epoch, EventId, Topic};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::history::stored::StoredMessage;
@@ -16,7 +16,7 @@ use crate::transaction::Transaction;
 
 pub fn is_unread(transaction: &Transaction, message: &StoredMessage) -> Result<bool, Error> {
     let id = message.envelope.id();
-    Ok(message.body.content.is_known()
+    Ok(message.body.content.is_shown()
         && is_incoming_and_unmarked(transaction, message)?
         && !(message.may_be_marked
             && (marks::is_marked_late(transaction, id)?
@@ -29,14 +29,26 @@ pub fn is_incoming_and_unmarked(
     message: &StoredMessage,
 ) -> Result<bool, Error> {
     let (topic, epoch) = (message.envelope.topic(), message.envelope.header().epoch);
+    Ok(message.author.author.user != transaction.profile.get_user_id()?
+        && !is_marked_read(transaction, topic, epoch, message.sequence)?)
+}
+
+/// Returns whether a read mark covers the message of `epoch` that was applied at `sequence`.
+pub fn is_marked_read(
+    transaction: &Transaction,
+    topic: Topic,
+    epoch: Epoch,
+    sequence: Sequence,
+) -> Result<bool, Error> {
     let query = "SELECT 1 WHERE ?3 >= (SELECT first_sequence FROM read_ranges
                  WHERE topic = ?1 AND epoch = ?2 AND last_sequence >= ?3 ORDER BY last_sequence LIMIT 1)";
-    Ok(message.author.author.user != transaction.profile.get_user_id()?
-        && transaction
-            .groups
-            .find_row(topic)?
-            .is_none_or(|row| row.read_sequence < message.sequence)
-        && !transaction.gate.has_row(query, (topic.0, epoch, message.sequence))?)
+    Ok(transaction.groups.find_row(topic)?.is_some_and(|row| row.read_sequence >= sequence)
+        || transaction.gate.has_row(query, (topic.0, epoch, sequence))?)
+}
+
+pub(super) fn has_read_marks(transaction: &Transaction, topic: Topic) -> Result<bool, Error> {
+    Ok(transaction.groups.find_row(topic)?.is_some_and(|row| row.read_sequence > 0)
+        || transaction.gate.has_row("SELECT 1 FROM read_ranges WHERE topic = ?", [topic.0])?)
 }
 
 pub fn mark_message_read(
@@ -50,11 +62,20 @@ pub fn mark_message_read(
         let bucket = transaction.buckets.edit_bucket(&message.envelope)?;
         bucket.unread_count = bucket.unread_count.saturating_sub(1);
     }
-    transaction.gate.execute(
-        "INSERT INTO read_ranges VALUES (?1, ?2, ?3, ?3)",
-        (message.envelope.topic().0, message.envelope.header().epoch, message.sequence),
-    )?;
-    Ok(())
+    insert_read_mark(transaction, &message.envelope, message.sequence)
+}
+
+/// It leaves the unread counts as they are.
+pub(super) fn insert_read_mark(
+    transaction: &Transaction,
+    envelope: &Envelope,
+    sequence: Sequence,
+) -> Result<(), Error> {
+    let row = (envelope.topic().0, envelope.header().epoch, sequence);
+    Ok(transaction
+        .gate
+        .execute("INSERT INTO read_ranges VALUES (?1, ?2, ?3, ?3)", row)
+        .map(drop)?)
 }
 
 /// Replaces the read ranges of an epoch with one that covers all its messages.

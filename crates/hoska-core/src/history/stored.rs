@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hoska_base::Error;
 use hoska_gate::{Change, Entry};
-use hoska_group::{Message, RosterEntry, open_message};
+use hoska_group::{Content, Message, RosterEntry, open_message};
 use hoska_store::decode;
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
@@ -19,8 +19,14 @@ pub struct StoredMessage {
     pub key: Arc<ReadKey>,
     pub author: RosterEntry,
     pub body: Message,
-    /// False only if it is neither late nor a hidden duplicate, which saves a page those lookups.
+    /// False only if it is not late, corrected or a duplicate, which saves a page those lookups.
     pub may_be_marked: bool,
+}
+
+impl StoredMessage {
+    pub fn is_correction(&self) -> bool {
+        matches!(self.body.content, Content::Correction(_))
+    }
 }
 
 /// Returns what this device's user can do with the messages under `key_id`.
@@ -96,6 +102,6 @@ pub fn get_stored_message(
 ) -> Result<StoredMessage, Error> {
     transaction.groups.get_joined_group(topic)?;
     let message = find_message(transaction, topic, id)?
-        .filter(|found| found.envelope.header().class != Class::Bulk);
+        .filter(|found| found.envelope.header().class != Class::Bulk && !found.is_correction());
     message.ok_or_else(|| Error::from_unknown_id("message", id))
 }

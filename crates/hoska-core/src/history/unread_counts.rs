@@ -12,15 +12,21 @@ use hoska_wire::{Class, Envelope, EventId, Topic};
 use crate::history::{read_state, stored, urgent_marks};
 use crate::transaction::Transaction;
 
-/// Records another user's message, which was applied at `sequence`.
+/// Records another user's message, which was applied at `sequence`. It `is_read` if a sibling has read it.
 pub fn record_incoming_message(
     transaction: &mut Transaction,
     envelope: &Envelope,
     content: &Content,
     sequence: Sequence,
+    is_read: bool,
 ) -> Result<(), Error> {
-    transaction.buckets.edit_bucket(envelope)?.unread_count += u64::from(content.is_known());
-    if envelope.header().class == Class::Urgent {
+    if is_read {
+        read_state::insert_read_mark(transaction, envelope, sequence)?;
+    } else {
+        transaction.buckets.edit_bucket(envelope)?.unread_count += u64::from(content.is_shown());
+    }
+    let is_retraction = matches!(content, Content::Correction(it) if it.replacement.is_none());
+    if envelope.header().class == Class::Urgent && !is_retraction {
         urgent_marks::add_urgent_mark(transaction, envelope, sequence)?;
     }
     Ok(())
@@ -34,7 +40,7 @@ pub(super) fn adjust_unread_count(
     delta: i64,
 ) -> Result<(), Error> {
     let Some(message) = stored::find_message(transaction, topic, id)? else { return Ok(()) };
-    if message.body.content.is_known()
+    if message.body.content.is_shown()
         && read_state::is_incoming_and_unmarked(transaction, &message)?
     {
         let bucket = transaction.buckets.edit_bucket(&message.envelope)?;

@@ -8,6 +8,7 @@ use hoska_wire::EventId;
 
 use crate::authoring::rotation;
 use crate::events::ConditionKind;
+use crate::history::read_sharing;
 use crate::identity::dismissals;
 use crate::logs::{delegation, labels, own_log, sibling_inbox, unchecked_exclusions};
 use crate::notices;
@@ -53,6 +54,7 @@ pub fn link_device(transaction: &mut Transaction, request: LinkRequest) -> Resul
     }
     labels::record_link_date(transaction, device_id)?;
     dismissals::share_dismissals(transaction, &keys)?;
+    read_sharing::share_read_state(transaction, keys)?;
     Ok(device_id)
 }
 

@@ -1,8 +1,10 @@
-//! Accepts a sibling's secrets for the sibling inbox.
+//! Accepts a sibling's secrets for the sibling inbox, and its read marks.
 
 use hoska_base::Error;
 use hoska_group::{DeviceKeys, SiblingSecret, UserLog};
+use hoska_wire::{ShortId, Topic};
 
+use crate::history::sibling_reads;
 use crate::logs::sibling_inbox;
 use crate::standing::updates;
 use crate::transaction::Transaction;
@@ -21,4 +23,18 @@ pub fn receive_sibling_secrets(
         return Ok(());
     }
     sibling_inbox::store_sibling_secrets(transaction, sender, &own_log, secrets)
+}
+
+/// Marks the messages `ids` of `topic` as read if `sender` is a live sibling, which `log` proves.
+pub fn receive_read_marks(
+    transaction: &mut Transaction,
+    sender: DeviceKeys,
+    log: &UserLog,
+    (topic, ids): (Topic, &[ShortId]),
+) -> Result<(), Error> {
+    updates::merge_own_log(transaction, log)?;
+    if !transaction.profile.get_signer()?.contact.log.is_live(sender.derive_id()) {
+        return Ok(());
+    }
+    sibling_reads::record_sibling_reads(transaction, topic, ids)
 }

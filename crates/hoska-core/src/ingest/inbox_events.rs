@@ -94,6 +94,9 @@ pub(super) fn process_notice(
             Some(NoticeItem::SiblingSecrets { log, secrets }) if is_linked => {
                 sibling_notices::receive_sibling_secrets(transaction, sender, &log, &secrets)?;
             }
+            Some(NoticeItem::ReadMarks { log, group, ids }) if is_linked => {
+                sibling_notices::receive_read_marks(transaction, sender, &log, (group, &ids))?;
+            }
             Some(NoticeItem::RemovedUser { log, group, user }) if is_linked => {
                 removals::receive_sibling_removal(transaction, sender, &log, group, user, &[])?;
             }
@@ -109,6 +112,7 @@ pub(super) fn process_notice(
             }
             Some(
                 NoticeItem::SiblingSecrets { .. }
+                | NoticeItem::ReadMarks { .. }
                 | NoticeItem::RemovedUser { .. }
                 | NoticeItem::RemovedEverywhere { .. },
             ) => {

@@ -4,7 +4,7 @@ use hoska_base::Error;
 use hoska_group::{EXTENSION_LEVEL, Rejection};
 
 use crate::events::ConditionKind;
-use crate::history::{duplicates, read_state};
+use crate::history::{corrections, duplicates, read_state};
 use crate::processors::message_events;
 use crate::standing::reopened_events;
 use crate::transaction::Transaction;
@@ -18,6 +18,7 @@ pub fn reevaluate_after_upgrade(transaction: &mut Transaction) -> Result<(), Err
         return Ok(());
     }
     transaction.gate.execute("UPDATE extension_level SET level = ?", [EXTENSION_LEVEL])?;
+    corrections::record_earlier_corrections(transaction)?;
     read_state::recount_unread_messages(transaction)?;
     message_events::request_migrated_threads(transaction)?;
     transaction.gate.satisfy_condition_kind(ConditionKind::UPGRADE)?;

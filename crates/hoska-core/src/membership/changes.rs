@@ -219,7 +219,9 @@ pub fn rename_group(
 ) -> Result<(), Error> {
     let topic = permit.get_topic();
     rotation::rotate_before_membership_event(transaction, topic)?;
-    control::author_events(transaction, topic, |group, local, rng| group.rename(local, name, rng))
+    control::author_events(transaction, topic, |group, local, rng| group.rename(local, name, rng))?;
+    // Display order has only the epoch with which to put later messages after the rename.
+    rotation::rotate_key(transaction, topic, None)
 }
 
 pub(super) fn seal_demotion(

@@ -10,6 +10,7 @@ use hoska_wire::{Topic, codec};
 
 use crate::authoring::sealer::Sealer;
 use crate::authoring::{restored_drafts, sealer};
+use crate::history::corrections;
 use crate::membership::removals::MAX_BATCH_USER_COUNT;
 use crate::membership::{changes, removals, repeated_invitations};
 use crate::memory::change_batches::ChangeKind;
@@ -203,6 +204,12 @@ pub fn seal_outbox(
         byte_count += draft.len();
         let draft = decode(&draft)?;
         if restored_drafts::adopt_sent_draft(transaction, topic, position, id, &draft)? {
+            continue;
+        }
+        if let Some(refusal) =
+            corrections::find_refusal(transaction, topic, draft.correction.as_ref())?
+        {
+            transaction.operations.fail_permanently(id, refusal)?;
             continue;
         }
         match sealer::seal_operation(transaction, sealer, position, Some(id), draft) {

@@ -139,6 +139,10 @@ pub fn move_operation(
     composition_id: Option<String>,
 ) -> Result<Composition, Error> {
     let (source, draft) = transaction.operations.get_draft(operation_id)?;
+    // As a new message, an edit would reach members who cannot read its target.
+    if draft.correction.is_some() {
+        return Err(Error::NotPermitted("cancel an edit or retraction, and repeat it".into()));
+    }
     let group_id = group_id.unwrap_or(source);
     let mut record = load_record(transaction, CompositionAddress { group_id, composition_id })?;
     if !record.is_empty() {

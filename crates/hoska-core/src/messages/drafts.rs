@@ -9,6 +9,7 @@ use hoska_wire::{Class, EventId, Topic};
 
 use crate::arguments::check_length;
 use crate::events::buckets::MESSAGE_CLASSES;
+use crate::history::correction_table::Corrections;
 use crate::outbox::draft::Draft;
 use crate::transaction::Transaction;
 
@@ -51,6 +52,7 @@ pub(super) fn build_draft(
         file,
         sent_at_seconds: transaction.environment.get_unix_seconds(),
         accuracy_meters: location.and_then(|location| location.accuracy_meters),
+        correction: None,
     })
 }
 
@@ -58,7 +60,7 @@ fn find_parent_key(transaction: &Transaction, topic: Topic, id: EventId) -> Resu
     let is_applied = matches!(
         transaction.gate.get_state(id)?,
         Some(State::Settled(Outcome::Applied | Outcome::Opaque))
-    );
+    ) && Corrections::new(*transaction.gate).find_target(id)?.is_none();
     transaction
         .records
         .find_envelope(id)?

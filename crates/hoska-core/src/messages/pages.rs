@@ -13,8 +13,10 @@ use hoska_group::Content;
 use hoska_wire::{Class, Epoch, Topic};
 
 use crate::events::records::Position;
-use crate::history::stored::StoredMessage;
+use crate::history::corrections::{self, Effect};
+use crate::history::stored::{self, StoredMessage};
 use crate::history::{acknowledgments, duplicates, marks, positions, read_state, urgent_marks};
+use crate::messages::receipts;
 use crate::transaction::Transaction;
 
 /// A page ends early at this much text, which bounds its memory.
@@ -60,10 +62,13 @@ pub fn list_messages(
                 page.next_cursor = last_position.map(Position::to_cursor);
                 return Ok(page);
             }
-            byte_count += stored.envelope.bytes().len();
+            // Without its correction, a message could show a text that was replaced.
+            let effect = corrections::find_effect(transaction, &stored);
+            let Some(effect) = stored::skip_damaged(transaction, effect)? else { continue };
+            byte_count += receipts::get_source(&stored, effect.as_ref()).envelope.bytes().len();
             let follows_shown = stored.body.previous.is_some_and(|id| shown_ids.contains(&id));
             let follows_gap = !follows_shown && follows_gap(transaction, &stored)?;
-            page.messages.push(build_message_with_gap(transaction, stored, follows_gap)?);
+            page.messages.push(build_message_with_gap(transaction, stored, effect, follows_gap)?);
             shown_ids.insert(position.id);
             last_position = Some(position);
         }
@@ -93,24 +98,55 @@ fn follows_gap(transaction: &Transaction, stored: &StoredMessage) -> Result<bool
         && transaction.keyring.has_secret_for(previous)?)
 }
 
-pub fn build_message(transaction: &Transaction, stored: StoredMessage) -> Result<Message, Error> {
+pub fn build_message(
+    transaction: &mut Transaction,
+    stored: StoredMessage,
+) -> Result<Message, Error> {
     let follows_gap = follows_gap(transaction, &stored)?;
-    build_message_with_gap(transaction, stored, follows_gap)
+    let effect = corrections::find_effect(transaction, &stored)?;
+    build_message_with_gap(transaction, stored, effect, follows_gap)
 }
 
 fn build_message_with_gap(
     transaction: &Transaction,
     stored: StoredMessage,
+    effect: Option<Effect>,
     follows_gap: bool,
 ) -> Result<Message, Error> {
-    let (is_unread, expects_acknowledgments) = (
-        read_state::is_unread(transaction, &stored)?,
-        acknowledgments::expects_acknowledgments(transaction, &stored)?,
-    );
+    let (id, own) = (stored.envelope.id(), transaction.profile.get_author());
+    let source = receipts::get_source(&stored, effect.as_ref());
+    let (source_id, is_source_own) = (source.envelope.id(), Some(source.author.author) == own);
+    let (mut acknowledged_by, mut recipient_count) = (Vec::new(), None);
+    if acknowledgments::expects_acknowledgments(transaction, source)? {
+        // A user who was added or readmitted since can acknowledge it too, and is no recipient.
+        acknowledged_by = acknowledgments::list_acknowledging_users(transaction, source_id)?;
+        acknowledged_by
+            .retain(|&it| stored.key.view.has_member(it) && source.key.view.has_member(it));
+        recipient_count = Some(receipts::iter_readers(&stored, source).count() as u32);
+    }
+    let find_operation = |id, is_own: bool| {
+        if is_own { transaction.operations.find_event_operation(id) } else { Ok(None) }
+    };
+    let sealed_unsynced =
+        is_source_own && transaction.operations.find_unsynced_mark(source_id)?.is_some();
+    let (correction, replacement) = match effect {
+        Some(it) => (Some(it.describe(find_operation(source_id, is_source_own)?)), it.text),
+        None => (None, None),
+    };
+    let (edit, retraction) =
+        if replacement.is_some() { (correction, None) } else { (None, correction) };
+    let urgent = stored.envelope.header().class == Class::Urgent;
+    let has_urgent_mark = urgent
+        && retraction.is_none()
+        && (urgent_marks::has_urgent_mark(transaction, id)?
+            || (edit.is_some()
+                && urgent_marks::has_urgent_mark(transaction, source_id)?
+                && !marks::is_marked_late(transaction, id)?));
+    let is_unread = read_state::is_unread(transaction, &stored)?;
     let StoredMessage { sequence, envelope, key, author, body, may_be_marked } = stored;
     let member = key.view.view.find_member(author.author.user);
-    let id = envelope.id();
     let (text, location, attachment) = match body.content {
+        _ if retraction.is_some() => (None, None, None),
         Content::Text(text) => (Some(text), None, None),
         Content::Location(location) => {
             let (latitude, longitude) =
@@ -123,30 +159,28 @@ fn build_message_with_gap(
         }) => (Some(caption), None, Some(Attachment { name, media_type, size })),
         _ => (None, None, None),
     };
-    let urgent = envelope.header().class == Class::Urgent;
-    // A readmitted user can acknowledge the message too, and must not count for a recipient.
-    let mut acknowledged_by = acknowledgments::list_acknowledging_users(transaction, id)?;
-    acknowledged_by.retain(|&user| key.view.view.find_member(user).is_some());
-    let is_own = Some(author.author) == transaction.profile.get_author();
     Ok(Message {
         event_id: id,
         sequence,
+        epoch: envelope.header().epoch,
         author_user_id: author.author.user,
         author_name: member.map(|member| member.name.to_string()).unwrap_or_default(),
         author_device_id: author.author.device,
-        text,
+        text: replacement.or(text),
         parent: envelope.header().dependencies.first().copied(),
         after_removal: may_be_marked && duplicates::is_after_removal(transaction, id)?,
-        sealed_unsynced: is_own && transaction.operations.find_unsynced_mark(id)?.is_some(),
+        sealed_unsynced,
         follows_gap,
         sent_at_ms: body.sent_at_seconds.saturating_mul(1000),
         urgent,
         location,
         attachment,
-        operation_id: if is_own { transaction.operations.find_event_operation(id)? } else { None },
+        operation_id: find_operation(id, Some(author.author) == own)?,
         acknowledged_by,
-        recipient_count: expects_acknowledgments.then(|| key.view.view.members.len() as u32 - 1),
+        recipient_count,
         is_unread,
-        has_urgent_mark: urgent && urgent_marks::has_urgent_mark(transaction, id)?,
+        has_urgent_mark,
+        edit,
+        retraction,
     })
 }

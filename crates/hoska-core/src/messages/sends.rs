@@ -15,7 +15,7 @@ use crate::members;
 use crate::messages::send_keys::{RANDOM_ID_CONTEXT, derive_file_id, hash_operation_id};
 use crate::messages::{direct, drafts, send_keys};
 use crate::notices;
-use crate::outbox::draft::Draft;
+use crate::outbox::draft::{Draft, DraftCorrection};
 use crate::permits::permit::{Subject, Timing};
 use crate::permits::{blockers, permit};
 use crate::tasks::{lookups, queued_changes};
@@ -30,6 +30,17 @@ pub fn send(
     topic: Topic,
     sends: Vec<(NewMessage, Option<NewFile>)>,
     precedes_leave: bool,
+) -> Result<Vec<OperationId>, Error> {
+    send_with_correction(transaction, topic, sends, precedes_leave, None)
+}
+
+/// Like [`send`]. `correction` makes the first send an edit or a retraction.
+pub(super) fn send_with_correction(
+    transaction: &mut Transaction,
+    topic: Topic,
+    sends: Vec<(NewMessage, Option<NewFile>)>,
+    precedes_leave: bool,
+    mut correction: Option<DraftCorrection>,
 ) -> Result<Vec<OperationId>, Error> {
     transaction.profile.get_signer()?;
     if sends.iter().any(|(message, file)| !message.urgent || file.is_some()) {
@@ -75,6 +86,7 @@ pub fn send(
             return Err(Error::NotPermitted(refusal.into()));
         }
         let draft = drafts::build_draft(transaction, topic, message, file)?;
+        let draft = Draft { correction: correction.take(), ..draft };
         // Recipients cannot compare the files of two messages, and a key can be used again.
         let file_id = keyed_id.zip(draft.file.as_ref()).map(|(id, file)| derive_file_id(id, file));
         let position = transaction.operations.insert_operation(

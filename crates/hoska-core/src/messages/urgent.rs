@@ -21,8 +21,8 @@ pub fn list_urgent_messages(
     for (group_id, id) in marks.into_iter().take(limit) {
         let stored = stored::get_stored_message(transaction, group_id, id);
         let Some(stored) = stored::skip_damaged(transaction, stored)? else { continue };
-        byte_count += stored.envelope.bytes().len();
         let message = pages::build_message(transaction, stored)?;
+        byte_count += message.text.as_ref().map_or(0, String::len);
         list.messages.push(GroupMessage { group_id, message });
         if byte_count > MAX_PAGE_BYTES {
             break;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hoska_base::Error;
+use hoska_base::model::Sequence;
 use hoska_gate::{Candidate, Condition, Ready};
 use hoska_group::{Author, Group, Message, Rejection};
 use hoska_wire::{Class, Envelope, EventId, codec};
@@ -11,7 +12,9 @@ use crate::events::ConditionKind;
 use crate::events::records::{Annotation, parse_intact};
 use crate::groups::keyring::{KeyAccess, ReadKey};
 use crate::groups::verifier::Unverified;
-use crate::history::{acknowledgments, chains, duplicates, late, stored, unread_counts};
+use crate::history::{
+    acknowledgments, chains, corrections, duplicates, late, sibling_reads, stored, unread_counts,
+};
 use crate::transaction::Transaction;
 
 /// Holds or settles the message, or queues it for verification.
@@ -120,7 +123,7 @@ pub fn apply_message(
         )?;
     let is_incoming =
         transaction.profile.get_author().is_some_and(|own| own.user != author.author.user);
-    record_message(
+    let sequence = record_message(
         transaction,
         ready,
         &group,
@@ -129,6 +132,7 @@ pub fn apply_message(
         message,
         is_incoming,
     )?;
+    corrections::record_correction(transaction, (envelope, sequence), &key.view, message)?;
     if is_marked {
         late::set_late_mark(transaction, group.id(), author.author, envelope.id(), true)?;
     } else if !is_live {
@@ -137,6 +141,7 @@ pub fn apply_message(
     acknowledgments::update_acknowledgments(transaction, &group, author, envelope)
 }
 
+/// Returns the sequence of its feed entry.
 fn record_message(
     transaction: &mut Transaction,
     ready: Ready,
@@ -145,7 +150,7 @@ fn record_message(
     (author, grant): (Author, EventId),
     message: &Message,
     is_incoming: bool,
-) -> Result<(), Error> {
+) -> Result<Sequence, Error> {
     let counter = message.counter;
     transaction.gate.settle(ready, &codec::encode(&Annotation::Message { counter, grant }))?;
     chains::extend_chain(transaction, group.id(), author, envelope.id(), message)?;
@@ -153,12 +158,19 @@ fn record_message(
     let bucket = transaction.buckets.edit_bucket(envelope)?;
     bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
     bucket.last_sequence = sequence;
+    let is_read = sibling_reads::take_sibling_read(transaction, envelope.id().to_short())?;
     if is_incoming {
-        unread_counts::record_incoming_message(transaction, envelope, &message.content, sequence)?;
+        unread_counts::record_incoming_message(
+            transaction,
+            envelope,
+            &message.content,
+            sequence,
+            is_read,
+        )?;
     }
     transaction.active_groups.insert(group.id());
     if let Some(operation_id) = message.operation_id {
         duplicates::deduplicate_draft(transaction, group.id(), author, operation_id, sequence)?;
     }
-    Ok(())
+    Ok(sequence)
 }

@@ -11,13 +11,16 @@ use hoska_wire::envelope::{Preamble, SealKind};
 use hoska_wire::{Class, Envelope, EventId};
 
 use crate::events::records::{Annotation, parse_envelope};
+use crate::history::correction_table::Corrections;
 use crate::history::duplicates;
 use crate::transaction::Transaction;
 
+/// `is_duplicate` and `target_event_id` are those of an `applied` entry.
 pub fn build_feed_entry(
     transaction: &Transaction,
     entry: Entry,
     mut is_duplicate: bool,
+    mut target_event_id: Option<EventId>,
 ) -> Result<FeedEntry, Error> {
     let Entry { sequence, change, id, annotation, mut payload } = entry;
     let (mut dependencies, mut reason, mut membership) = (Vec::new(), None, None);
@@ -55,11 +58,13 @@ pub fn build_feed_entry(
                     !duplicates::list_duplicate_entries(transaction, sequence - 1, sequence)?
                         .is_empty();
             }
+            target_event_id = Corrections::new(*transaction.gate).find_target(id)?;
             Change::Flagged
         }
     };
     let preamble = Preamble::parse(id, &payload).map_err(Error::from_corruption)?;
     let kind = match (preamble.seal_kind, preamble.class) {
+        _ if target_event_id.is_some() => EventKind::Correction,
         (SealKind::Root, _) => EventKind::Create,
         (SealKind::Key, _) => EventKind::Key,
         (SealKind::Inbox, _) => EventKind::Notice,
@@ -78,6 +83,7 @@ pub fn build_feed_entry(
         reason,
         is_duplicate,
         membership,
+        target_event_id,
     })
 }
 

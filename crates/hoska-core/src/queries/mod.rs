@@ -1,5 +1,6 @@
 //! The reads of an application that combine several layers.
 
+pub(crate) mod changes;
 pub(crate) mod feed;
 pub(crate) mod operations;
 pub(crate) mod status;

@@ -16,6 +16,7 @@ use crate::history::late::list_provisionally_marked_devices;
 use crate::history::{deletions, retention, urgent_marks};
 use crate::membership::gaps;
 use crate::messages::composition_table::has_composition;
+use crate::messages::preferences;
 use crate::permits::{blockers, outbox_blockers, unopened_keys};
 use crate::tasks::{change_reports, queued_changes};
 use crate::transaction::Transaction;
@@ -28,6 +29,7 @@ pub fn list_groups(transaction: &mut Transaction) -> Result<Vec<GroupSummary>, E
             summaries.push(get_summary(transaction, topic)?);
         }
     }
+    summaries.sort_by_key(|summary| !summary.is_pinned);
     Ok(summaries)
 }
 
@@ -116,7 +118,7 @@ pub fn get_summary(transaction: &mut Transaction, topic: Topic) -> Result<GroupS
         blockers::find_blocker(transaction, topic)? == Some(BlockerKind::UpgradeRequired),
     );
     let (urgent_count, has_composition) = (
-        urgent_marks::count_urgent_marks(transaction, topic)?,
+        urgent_marks::list_urgent_marks(transaction, Some(topic))?.len() as u64,
         has_composition(&transaction.gate, topic)?,
     );
     let restored_count = restored_drafts::count_restored_requests(transaction, topic)?;
@@ -139,6 +141,7 @@ pub fn get_summary(transaction: &mut Transaction, topic: Topic) -> Result<GroupS
     let totals = transaction.buckets.sum_topic(topic)?;
     let (unread_count, last_sequence) =
         totals.ok_or_else(|| Error::from_unknown_id("group", topic))?;
+    let (is_pinned, is_muted) = preferences::get_preferences(&transaction.gate, topic)?;
     Ok(GroupSummary {
         group_id: topic,
         name: transaction.groups.find_name(topic)?.unwrap_or_default(),
@@ -158,6 +161,8 @@ pub fn get_summary(transaction: &mut Transaction, topic: Topic) -> Result<GroupS
         outbox,
         last_sequence,
         read_sequence: row.read_sequence,
+        is_pinned,
+        is_muted,
     })
 }
 

@@ -12,6 +12,7 @@ mod lan;
 mod linking;
 mod progress;
 mod relay_sockets;
+mod search;
 #[cfg_attr(target_family = "wasm", expect(dead_code, reason = "a browser has no LAN"))]
 mod sockets;
 mod storage;

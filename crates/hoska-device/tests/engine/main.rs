@@ -2,8 +2,10 @@
 #![allow(clippy::unwrap_used)]
 
 mod administration;
+mod attention;
 mod binding;
 mod compositions;
+mod corrections;
 mod deletion;
 mod device_labels;
 mod devices;
@@ -19,12 +21,14 @@ mod messages;
 mod outbox;
 mod outdated_contacts;
 mod reading;
+mod record;
 mod recovery;
 mod repair;
 mod restores;
 mod rotation;
 mod saving;
 mod sealing_check;
+mod search;
 mod status;
 mod store;
 mod store_faults;

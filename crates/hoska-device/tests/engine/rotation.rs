@@ -128,7 +128,11 @@ fn deeper_key_of_a_member_does_not_replace_the_key_after_a_strangers_revocation(
     assert!(count_new_keys(&mut admin, |admin| fill_keys(admin, group, 450)) > 0);
     assert!(count_new_keys(&mut bob, |bob| fill_keys(bob, group, 1000)) > 1);
     admin.pull(&mut bob);
-    assert_eq!(count_new_keys(&mut admin, |admin| admin.rename_group(group, "name").unwrap()), 1);
+    // Each rename is followed by a key. Only the first needs one before it too.
+    for (name, key_count) in [("first", 2), ("second", 1)] {
+        let rename = |admin: &mut Peer| admin.rename_group(group, name).unwrap();
+        assert_eq!(count_new_keys(&mut admin, rename), key_count);
+    }
 }
 
 fn fill_keys(peer: &mut Peer, group: GroupId, message_count: usize) {

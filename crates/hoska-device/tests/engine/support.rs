@@ -255,6 +255,24 @@ impl Peer {
         }
     }
 
+    pub fn finish_idle_work(&mut self) {
+        while self.run_idle_step().unwrap() {}
+    }
+
+    /// Returns the texts of all results, latest arrival first.
+    pub fn search(&mut self, text: &str) -> Vec<String> {
+        let mut query = SearchQuery { text: text.to_owned(), ..SearchQuery::default() };
+        let mut texts = Vec::new();
+        loop {
+            let page = self.search_messages(&query, 300).unwrap();
+            texts.extend(page.messages.into_iter().map(|hit| hit.message.text.unwrap()));
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                return texts;
+            }
+        }
+    }
+
     pub fn get_messages(&mut self, group_id: GroupId) -> Vec<Message> {
         self.list_messages(group_id, None, Order::Ascending, MAX_PAGE_LENGTH).unwrap().messages
     }

@@ -52,7 +52,9 @@ use crate::crypto::ControlKey;
 use crate::error::Rejection;
 use crate::identity::{Author, UserId};
 use crate::index_set::IndexSet;
-use crate::membership::{ChangeLog, Cutoff, DroppedUser, Evaluation, KeyView, RosterEntry, View};
+use crate::membership::{
+    ChangeLog, ChangeSummary, Cutoff, DroppedUser, Evaluation, KeyView, RosterEntry, View,
+};
 
 /// A view of 690 devices takes about 30 KB, and traffic is under the last few keys.
 const CACHED_VIEW_COUNT: usize = 4;
@@ -197,6 +199,22 @@ impl Group {
         let mut evaluation = Evaluation::new(&self.change_log, &changes, &[]);
         let users = self.iter_granted_users().filter(|&user| view.find_member(user).is_none());
         users.filter_map(|user| evaluation.find_dropped_user(user)).collect()
+    }
+
+    /// Lists the additions, removals, role changes, renames and closures from `first_epoch` on.
+    pub fn summarize_changes(&self, first_epoch: Epoch) -> Vec<ChangeSummary> {
+        let get_key_past = |id| {
+            let &key = self.dag[self.dag.find_index(id)?].dependencies.first()?;
+            Some(&*self.dag[key].changes)
+        };
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[])
+            .summarize_changes(first_epoch, get_key_past)
+    }
+
+    /// Returns true if the rules void the applied membership event `id`. A later event can change that.
+    pub fn is_void(&self, id: EventId) -> bool {
+        let changes = self.collect_changes();
+        Evaluation::new(&self.change_log, &changes, &[]).is_event_void(id)
     }
 
     /// Returns true if both events are applied and `later` is `earlier` or causally follows it.

@@ -18,6 +18,7 @@ mod permission;
 mod recording;
 mod sealing;
 mod succession;
+mod summary;
 mod view;
 
 pub(crate) use crate::membership::change_log::ChangeLog;
@@ -29,4 +30,5 @@ pub(crate) use evaluation::Evaluation;
 pub(crate) use gaps::GapStart;
 pub(crate) use invitees::{InviteeHint, to_invitee_hint};
 pub(crate) use sealing::CreatorRemoval;
+pub use summary::{ChangeSummary, SummaryKind};
 pub use view::{KeyView, Member, RosterEntry, View};

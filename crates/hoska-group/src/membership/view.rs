@@ -106,6 +106,10 @@ impl KeyView {
 }
 
 impl Evaluation<'_> {
+    pub(crate) fn is_event_void(&mut self, id: EventId) -> bool {
+        self.change_log.change_indices.get(&id).is_some_and(|&change| self.is_void(change))
+    }
+
     pub(super) fn is_closed(&mut self) -> bool {
         let (change_log, past) = (self.change_log, self.past);
         change_log.closures.iter().any(|&change| past.contains(change) && !self.is_void(change))

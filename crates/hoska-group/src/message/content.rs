@@ -3,10 +3,13 @@
 use hoska_wire::{EventId, codec};
 use serde::{Deserialize, Serialize};
 
+use super::Correction;
+
 const TEXT: u32 = 0;
 const LOCATION: u32 = 1;
 const ATTACHMENT: u32 = 2;
 const CHUNK: u32 = 3;
+const CORRECTION: u32 = 4;
 
 /// The typed payload of a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +22,8 @@ pub enum Content {
     Attachment(Attachment),
     /// Part of a file, in an event of class `Bulk`.
     Chunk(Vec<u8>),
+    /// An edit or retraction.
+    Correction(Correction),
     /// A placeholder for a type that this version does not know, or a payload that it cannot
     /// decode. Rejecting the latter would let old and new versions reach different verdicts.
     Unknown {
@@ -58,9 +63,9 @@ pub struct Attachment {
 }
 
 impl Content {
-    /// Returns false for a placeholder.
-    pub fn is_known(&self) -> bool {
-        !matches!(self, Self::Unknown { .. })
+    /// Returns false for a placeholder and for a correction, which never count as unread.
+    pub fn is_shown(&self) -> bool {
+        !matches!(self, Self::Unknown { .. } | Self::Correction(_))
     }
 
     pub(super) fn get_type(&self) -> u32 {
@@ -69,6 +74,7 @@ impl Content {
             Self::Location(_) => LOCATION,
             Self::Attachment(_) => ATTACHMENT,
             Self::Chunk(_) => CHUNK,
+            Self::Correction(_) => CORRECTION,
             Self::Unknown { content_type, .. } => *content_type,
         }
     }
@@ -79,6 +85,7 @@ impl Content {
             Self::Text(text) => body.extend_from_slice(text.as_bytes()),
             Self::Location(location) => codec::encode_into(location, body),
             Self::Attachment(attachment) => codec::encode_into(attachment, body),
+            Self::Correction(correction) => codec::encode_into(correction, body),
             Self::Chunk(payload) | Self::Unknown { payload, .. } => body.extend_from_slice(payload),
         }
     }
@@ -89,6 +96,7 @@ impl Content {
             LOCATION => codec::decode(payload).ok().map(Self::Location),
             ATTACHMENT => codec::decode(payload).ok().map(Self::Attachment),
             CHUNK => Some(Self::Chunk(payload.to_vec())),
+            CORRECTION => codec::decode(payload).ok().map(Self::Correction),
             _ => None,
         };
         content.unwrap_or_else(|| Self::Unknown { content_type, payload: payload.to_vec() })

@@ -1,9 +1,11 @@
 //! Seals and opens the events under a content key.
 
 mod content;
+mod correction;
 mod verify;
 
 pub use content::{Attachment, Content, Location};
+pub use correction::{Correction, Replacement};
 use hoska_wire::{Class, Envelope, EventId, Header, Seal, codec, define_id};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};

@@ -4,6 +4,7 @@ mod errors;
 mod location;
 mod names;
 mod roster;
+mod search;
 
 use std::cmp::Reverse;
 use std::str::FromStr;
@@ -14,6 +15,7 @@ pub use self::errors::describe_error;
 pub use self::location::parse_location;
 pub use self::names::{fold_case, fold_name, is_name_match, match_names};
 pub use self::roster::{MAX_ROSTER_SIZE, parse_roster};
+pub use self::search::{SearchTerms, fold_text};
 use hoska_base::Error;
 use hoska_base::model::{ContactList, ListedContact};
 

@@ -6,6 +6,7 @@
 
 mod administration;
 mod commands;
+mod conversations;
 mod coverage;
 mod enrollment;
 mod fixture;
@@ -45,6 +46,7 @@ fn main() -> Result {
     commands::time_interactive(&timer, &fixture, "running")?;
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;
+    conversations::time_conversations(&timer, &fixture)?;
     administration::time_administration(&timer, &fixture)?;
     enrollment::time_enrollment(&timer, &fixture)?;
     commands::time_transfers(&timer, &fixture)?;

@@ -11,6 +11,7 @@ use hoska::poll::wait_until;
 use hoska_device::model::*;
 use serde_json::json;
 
+use super::connection::Connection;
 use super::destination::Destination;
 use super::direct::select_group;
 use super::groups::GroupArgument;
@@ -35,22 +36,31 @@ impl DownloadCommand {
         let destination = Destination::new(&self.file, false)?;
         let (connection, group_ids) = self.group.connect_conversation()?;
         let group_id = select_group(&connection, &group_ids, Some(self.event_id))?;
-        let progress = output.start_progress(None, "Downloading: {wide_bar} {percent}%");
         let timeout = Duration::from_secs(self.timeout.into());
-        let bytes = wait_until("the file has arrived", timeout, || {
-            match connection.read_attachment(group_id, self.event_id)? {
-                AttachmentContent::Complete(bytes) => Ok(Some(bytes)),
-                AttachmentContent::Partial { received_count, chunk_count } => {
-                    connection.require_running_device("fetching a file from the relays")?;
-                    progress.set_length(chunk_count as u64);
-                    progress.set_position(received_count as u64);
-                    Ok(None)
-                }
-            }
-        })?;
-        drop(progress);
+        let bytes = download_file(&connection, (group_id, self.event_id), timeout, output)?;
         write_file(&destination, &self.file, &bytes, output)
     }
+}
+
+/// Returns the file of a message, and shows the progress of any download.
+pub fn download_file(
+    connection: &Connection,
+    (group_id, event_id): (GroupId, EventId),
+    timeout: Duration,
+    output: Output,
+) -> Result<Vec<u8>, Error> {
+    let progress = output.start_progress(None, "Downloading: {wide_bar} {percent}%");
+    wait_until("the file has arrived", timeout, || {
+        match connection.read_attachment(group_id, event_id)? {
+            AttachmentContent::Complete(bytes) => Ok(Some(bytes)),
+            AttachmentContent::Partial { received_count, chunk_count } => {
+                connection.require_running_device("fetching a file from the relays")?;
+                progress.set_length(chunk_count as u64);
+                progress.set_position(received_count as u64);
+                Ok(None)
+            }
+        }
+    })
 }
 
 /// Writes `bytes` to `destination`, which is at `path`, and reports their size.

@@ -10,6 +10,7 @@ use hoska::client::Client;
 use hoska_device::model::*;
 
 use super::alerts::{note_alerts, note_group_alerts, note_group_remarks, wait_for_exclusions};
+use super::attention::PreferenceCommand;
 use super::blockers::{BlockerCommand, format_blocker};
 use super::connection::{Connection, DataDirectory};
 use super::direct::note_other_direct_groups;
@@ -17,6 +18,7 @@ use super::input::read_recovery_key;
 use super::invitees::{Invitees, Report};
 use super::lookup::{find_conversation, find_group, find_member, find_unique};
 use super::output::{Output, abbreviate_id, format_variant};
+use super::record::print_changes;
 use super::removals::{create_successor, remove_everywhere};
 
 #[derive(Subcommand)]
@@ -37,8 +39,18 @@ pub enum GroupCommand {
         #[arg(long, value_name = "GROUP")]
         predecessor: Option<String>,
     },
-    /// List groups
-    List(DataDirectory),
+    /// List groups, the pinned ones first
+    List {
+        #[command(flatten)]
+        data_directory: DataDirectory,
+        /// List only those with an urgent mark, and the unmuted ones with an unread message
+        #[arg(long)]
+        unread: bool,
+    },
+    #[command(flatten)]
+    Preference(PreferenceCommand),
+    /// List who has added, removed, promoted or renamed
+    Changes(GroupArgument),
     /// Show a group and its members
     Show(GroupArgument),
     /// Add members in one membership event
@@ -162,9 +174,12 @@ impl GroupCommand {
                 connection.note_pending_upload(output);
                 output.print(&Report { result: CreatedGroup { group_id }, selection }, [group_id])
             }
-            Self::List(data_directory) => {
+            Self::Preference(command) => command.run(output),
+            Self::Changes(group) => print_changes(&group, output),
+            Self::List { data_directory, unread } => {
                 let connection = data_directory.connect()?;
-                let list = GroupList { groups: connection.list_groups()? };
+                let mut list = GroupList { groups: connection.list_groups()? };
+                list.groups.retain(|group| !unread || group.needs_attention());
                 output.print(&list, list.groups.iter().map(format_group))?;
                 note_alerts(&connection, output)
             }
@@ -341,7 +356,7 @@ fn format_queued_change(change: &QueuedChange) -> String {
     format!("  {}  {state}: {}", abbreviate_id(change.user_id), change.name)
 }
 
-fn format_group(group: &GroupSummary) -> String {
+pub fn format_group(group: &GroupSummary) -> String {
     let kind = match group {
         GroupSummary { membership: Membership::Dropped, .. } => "DROPPED",
         GroupSummary { is_member: false, .. } => "former",
@@ -351,6 +366,8 @@ fn format_group(group: &GroupSummary) -> String {
     let outbox = group.outbox;
     let remarks = [
         (!group.is_member).then(|| group.membership.describe().to_owned()),
+        group.is_pinned.then(|| "pinned".to_owned()),
+        group.is_muted.then(|| "muted".to_owned()),
         group.is_closed.then(|| "closed".to_owned()),
         group.needs_upgrade.then(|| "NEEDS UPGRADE".to_owned()),
         (group.dropped_count > 0).then(|| format!("{} DROPPED", group.dropped_count)),

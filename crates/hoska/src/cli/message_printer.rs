@@ -19,6 +19,7 @@ pub struct MessagePrinter<'a> {
     client: &'a Client,
     output: Output,
     pub shows_group: bool,
+    pub shows_ids: bool,
     time_zone: TimeZone,
     names: HashMap<GroupId, Names>,
 }
@@ -40,7 +41,7 @@ struct GroupMessage<'a> {
 impl<'a> MessagePrinter<'a> {
     pub fn new(client: &'a Client, output: Output) -> Self {
         let (time_zone, names) = (TimeZone::system(), HashMap::new());
-        Self { client, output, shows_group: false, time_zone, names }
+        Self { client, output, shows_group: false, shows_ids: false, time_zone, names }
     }
 
     /// Makes the next message of the group load its members again.
@@ -90,14 +91,33 @@ impl<'a> MessagePrinter<'a> {
         if self.shows_group {
             heading += &format!(" in {}", names.group);
         }
-        let text = message.text.as_deref().unwrap_or("(content of an unknown type)");
+        let placeholder =
+            message.retraction.as_ref().map_or("(content of an unknown type)", |_| "");
+        let text = message.text.as_deref().unwrap_or(placeholder);
         let is_provisional =
             names.provisionally_marked_device_ids.contains(&message.author_device_id);
         let remarks = list_remarks(message, is_provisional)
+            .chain(self.describe_correction(message))
+            .chain(self.shows_ids.then(|| format!("event {}", message.event_id)))
             .chain(self.list_missing_recipients(group_id, message)?);
         let remarks = remarks.map(|remark| format!("  [{remark}]"));
         let text_lines = text.lines().map(|line| format!("    {line}"));
         Ok([heading].into_iter().chain(remarks).chain(text_lines).collect())
+    }
+
+    fn describe_correction(&self, message: &Message) -> Option<String> {
+        let correction = message.retraction.as_ref().or(message.edit.as_ref())?;
+        let time = format_time(&self.time_zone, correction.sent_at_ms);
+        Some(match message.retraction {
+            None => format!("edited {time}"),
+            Some(_) => {
+                format!(
+                    "retracted {time} by {} {}",
+                    abbreviate_id(correction.user_id),
+                    correction.name
+                )
+            }
+        })
     }
 
     /// The sender of an urgent message must reach these members in another way.

@@ -14,7 +14,7 @@ use hoska::{Error, ErrorCode};
 use hoska_device::model::*;
 
 use super::alerts::{note_alerts, watch_alerts};
-use super::connection::DataDirectory;
+use super::connection::{Connection, DataDirectory};
 use super::direct::{find_direct_peer, select_group};
 use super::files::send_file;
 use super::groups::GroupArgument;
@@ -50,6 +50,12 @@ pub struct SendCommand {
     /// Repeating a command with the same key sends nothing
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    #[command(flatten)]
+    wait: WaitOption,
+}
+
+#[derive(Args)]
+pub struct WaitOption {
     /// Wait until two relays store the message; exit with 6 after this many seconds
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, require_equals = true, default_missing_value = "30")]
     wait: Option<u32>,
@@ -68,23 +74,34 @@ pub struct FollowCommand {
 
 impl SendCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
-        let text = self.text.unwrap_or_default();
-        let text = if text == "-" { read_text_from_stdin()? } else { text };
+        let text = read_text(self.text.unwrap_or_default())?;
         if text.is_empty() && self.file.is_none() && self.location.is_none() {
             return Err(Error::invalid_argument("TEXT is empty, and there is no file or location"));
         }
         let (connection, group_ids) = self.group.connect_conversation()?;
         let group_id = select_group(&connection, &group_ids, self.parent)?;
+        let Self { parent, urgent, idempotency_key, location, .. } = self;
+        let message = NewMessage { text, parent, urgent, idempotency_key, location };
+        self.wait.run_send(&connection, output, || match &self.file {
+            Some(path) => send_file(&connection, group_id, message, path, self.keep_metadata),
+            None => connection.send_message(group_id, &message),
+        })
+    }
+}
+
+impl WaitOption {
+    /// Runs `send`, waits if the option says so, and prints the operation.
+    pub fn run_send(
+        &self,
+        connection: &Connection,
+        output: Output,
+        send: impl FnOnce() -> Result<OperationId, Error>,
+    ) -> Result<(), Error> {
         if self.wait.is_some() {
             connection.require_running_device("--wait")?;
         }
-        let Self { parent, urgent, idempotency_key, location, .. } = self;
-        let message = NewMessage { text, parent, urgent, idempotency_key, location };
-        let operation_id = match &self.file {
-            Some(path) => send_file(&connection, group_id, message, path, self.keep_metadata)?,
-            None => connection.send_message(group_id, &message)?,
-        };
-        note_alerts(&connection, output)?;
+        let operation_id = send()?;
+        note_alerts(connection, output)?;
         let operation = match self.wait {
             Some(seconds) => {
                 connection.wait_until_saved(operation_id, Duration::from_secs(seconds.into()))?
@@ -118,6 +135,7 @@ impl FollowCommand {
         for item in items {
             let FeedItem { entry, message } = item?;
             let Some(group_id) = entry.group_id else { continue };
+            let message = message.or(find_corrected_message(&connection, group_id, &entry)?);
             // The group that an ID selects can arrive after the start.
             if filter == Some(group_id) && peer_id.is_none() && entry.membership.is_some() {
                 peer_id = find_direct_peer(&connection, group_id)?;
@@ -145,7 +163,26 @@ impl FollowCommand {
     }
 }
 
-fn read_text_from_stdin() -> Result<String, Error> {
+/// Returns the message whose edit or retraction `entry` has applied, if that correction counts.
+fn find_corrected_message(
+    client: &Client,
+    group_id: GroupId,
+    entry: &FeedEntry,
+) -> Result<Option<Message>, Error> {
+    let Some(target_id) = entry.target_event_id else { return Ok(None) };
+    let message = match client.get_message(group_id, target_id) {
+        Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
+        result => result?,
+    };
+    let correction = message.retraction.as_ref().or(message.edit.as_ref());
+    Ok(correction.is_some_and(|it| it.event_id == entry.event_id).then_some(message))
+}
+
+/// Returns `argument`, or the standard input if it is `-`.
+pub fn read_text(argument: String) -> Result<String, Error> {
+    if argument != "-" {
+        return Ok(argument);
+    }
     // The limit of the text excludes a byte order mark and the line's end.
     let text =
         String::from_utf8(read_bounded(io::stdin(), MAX_TEXT_LENGTH + "\u{feff}\r\n".len())?)

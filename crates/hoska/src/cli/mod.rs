@@ -1,11 +1,13 @@
 //! The command line, with one module per group of commands. `docs/cli.md` describes it.
 
 mod alerts;
+mod attention;
 mod bidirectional;
 mod blockers;
 #[cfg(unix)]
 mod cluster;
 mod connection;
+mod corrections;
 mod daemon;
 #[cfg(unix)]
 mod demo;
@@ -28,7 +30,9 @@ mod outbox;
 mod output;
 mod parser;
 mod reading;
+mod record;
 mod removals;
+mod search;
 mod standard_output;
 mod status;
 mod storage;
@@ -84,6 +88,20 @@ enum Command {
     Send(messages::SendCommand),
     /// Print a group's messages in display order
     Read(reading::ReadCommand),
+    /// Find messages by their words, in all conversations
+    Search(search::SearchCommand),
+    /// Replace the text of one of your messages
+    Edit(corrections::EditCommand),
+    /// Remove the text and file of your message or, as an admin, of anyone's
+    Retract(corrections::RetractCommand),
+    /// Send a copy of a message to another conversation
+    Forward(attention::ForwardCommand),
+    /// Send one urgent message to several groups
+    Announce(attention::AnnounceCommand),
+    /// List this device's announcements, or show who has one
+    Announcements(attention::AnnouncementsCommand),
+    /// Write a conversation and its changes as a readable page or spreadsheet
+    Log(record::LogCommand),
     /// Print the urgent messages that have not been dismissed
     Urgent(reading::UrgentCommand),
     /// Remove the marks of urgent messages
@@ -173,6 +191,13 @@ impl Command {
             Self::Group(command) => command.run(output),
             Self::Send(command) => command.run(output),
             Self::Read(command) => command.run(output),
+            Self::Search(command) => command.run(output),
+            Self::Edit(command) => command.run(output),
+            Self::Retract(command) => command.run(output),
+            Self::Forward(command) => command.run(output),
+            Self::Announce(command) => command.run(output),
+            Self::Announcements(command) => command.run(output),
+            Self::Log(command) => command.run(output),
             Self::Urgent(command) => command.run(output),
             Self::Dismiss(command) => command.run(output),
             Self::Download(command) => command.run(output),

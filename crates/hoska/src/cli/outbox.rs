@@ -83,6 +83,10 @@ pub fn format_operation(operation: &Operation) -> String {
             let last_sync = operation.last_sync_ms.map(|it| format_time(&TimeZone::system(), it));
             format!("{UNSYNCED_REMARK} (last check: {})", last_sync.as_deref().unwrap_or("unknown"))
         }),
+        operation.correction.map(|correction| {
+            let noun = if correction.is_retraction { "retraction" } else { "edit" };
+            format!("{noun} of {}", correction.target_event_id)
+        }),
         operation.urgent.then(|| "urgent".to_owned()),
         parent.map(|parent| format!("reply to {parent}")),
         location.map(format_location),

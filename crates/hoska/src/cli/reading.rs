@@ -37,6 +37,9 @@ pub struct ReadCommand {
     /// Mark the printed messages as read
     #[arg(long)]
     mark_read: bool,
+    /// Print the event ID of each message
+    #[arg(long)]
+    ids: bool,
 }
 
 #[derive(Args)]
@@ -70,6 +73,7 @@ impl ReadCommand {
             }
         }
         let mut printer = MessagePrinter::new(&connection, output);
+        printer.shows_ids = self.ids;
         let mut printed_count = 0;
         let mut print_page = |group_id, messages: &[Message]| {
             printed_count += messages.len();
@@ -184,8 +188,10 @@ impl UrgentCommand {
         messages.truncate(MAX_PAGE_LENGTH);
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = true;
-        let mut event_ids = Vec::new();
+        let (mut event_ids, mut max_sequence) = (Vec::new(), None);
         for GroupMessage { group_id, message } in messages.into_iter().rev() {
+            let edit_sequence = message.edit.as_ref().map(|edit| edit.sequence);
+            max_sequence = max_sequence.max(edit_sequence).max(Some(message.sequence));
             event_ids.push(message.event_id);
             printer.print(group_id, &[message])?;
         }
@@ -196,7 +202,8 @@ impl UrgentCommand {
                 output.print_note(format!("Earlier ones not printed: {omitted_count}"))
             }
         }
-        if self.dismiss { connection.dismiss_urgent_marks(event_ids) } else { Ok(()) }
+        let dismissal = Dismissal { event_ids, max_sequence };
+        if self.dismiss { connection.dismiss_seen_urgent_marks(&dismissal) } else { Ok(()) }
     }
 }
 
@@ -217,7 +224,7 @@ impl DismissCommand {
         }
         connection.dismiss_urgent_marks(event_ids.clone())?;
         let lines = Vec::from_iter(event_ids.iter().map(|id| format!("Dismissed {id}")));
-        output.print(&Dismissal { event_ids }, lines)
+        output.print(&Dismissal { event_ids, max_sequence: None }, lines)
     }
 }
 

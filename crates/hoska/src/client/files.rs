@@ -37,7 +37,7 @@ impl Client {
         let path = format!("/v1/groups/{group_id}/messages/{event_id}/attachment");
         let response = self.0.send_request(self.0.build_request(Method::GET, &path), ())?;
         if response.status() == StatusCode::ACCEPTED {
-            let DownloadProgress { received_count, chunk_count } = parse_response(response)?;
+            let DownloadProgress { received_count, chunk_count, .. } = parse_response(response)?;
             return Ok(AttachmentContent::Partial { received_count, chunk_count });
         }
         read_body(response).map(AttachmentContent::Complete)

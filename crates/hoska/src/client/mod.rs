@@ -1,11 +1,14 @@
 //! A blocking client with one method per route of the HTTP API.
 
 mod administration;
+mod attention;
 mod compositions;
+mod corrections;
 mod enrollment;
 mod files;
 mod invitees;
 mod reading;
+mod record;
 mod sealing;
 mod storage;
 mod transport;

@@ -59,7 +59,12 @@ impl Client {
 
     /// Removes the urgent marks of these messages.
     pub fn dismiss_urgent_marks(&self, event_ids: Vec<EventId>) -> Result<(), Error> {
-        self.0.send_json(Method::POST, "/v1/urgent/dismiss", &Dismissal { event_ids }).map(drop)
+        self.dismiss_seen_urgent_marks(&Dismissal { event_ids, max_sequence: None })
+    }
+
+    /// Removes the urgent marks that `dismissal` selects.
+    pub fn dismiss_seen_urgent_marks(&self, dismissal: &Dismissal) -> Result<(), Error> {
+        self.0.send_json(Method::POST, "/v1/urgent/dismiss", dismissal).map(drop)
     }
 
     /// Lists the users to whom this device addressed an urgent or direct message.

@@ -11,6 +11,7 @@ mod api;
 mod cascade;
 mod cli;
 mod content;
+mod conversations;
 mod delivery;
 mod enrollment;
 mod extensions;

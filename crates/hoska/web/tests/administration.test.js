@@ -198,7 +198,7 @@ testEachScreen("a rename without a relay waits visibly", async (fixture) => {
   await clickButton(page, "Save");
   await page.getByText("Will be the group's name after the next sync").waitFor();
   await amina.exportLines();
-  await page.getByRole("main").getByText("Depot").waitFor();
+  await page.getByRole("heading", { name: "Depot" }).waitFor();
 });
 
 testEachScreen("a former admin discards its failed rename", async (fixture) => {

@@ -119,7 +119,7 @@ test("urgent messages, locations, photos and files", async (context) => {
     await clickButton(sender, "Close");
   });
 
-  await context.test("a photo appears on demand", async () => {
+  await context.test("a small photo appears by itself", async () => {
     const photo = {
       name: "map.png",
       mimeType: "image/png",
@@ -128,7 +128,6 @@ test("urgent messages, locations, photos and files", async (context) => {
     await chooseFile(sender, "Attach photos or files", photo);
     await sendText(sender, "The map");
     const row = findRow(recipient, "The map");
-    await row.getByRole("button", { name: "Download" }).click();
     const measureWidth = (/** @type {HTMLImageElement} */ it) =>
       it.decode().then(() => it.naturalWidth);
     assert.equal(await row.getByRole("img").evaluate(measureWidth), 1280);

@@ -1,12 +1,19 @@
 /**
  * @file Stages a scene on real devices, and writes screenshots of it into a directory:
- * `node tests/screenshots.js DIRECTORY`. `overview.png` is the picture in the README.
+ * `node tests/screenshots.js DIRECTORY`. `overview.png` is the picture in the README, and
+ * `volunteers.png` the one in the guide for volunteers.
  */
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { test } from "node:test";
-import { clickButton, findRow, openConversation, sendText } from "./support/actions.js";
+import {
+  chooseMessageAction,
+  clickButton,
+  findRow,
+  openConversation,
+  sendText,
+} from "./support/actions.js";
 import { Fixture, LAPTOP, PHONE } from "./support/fixture.js";
 import { waitUntil } from "./support/processes.js";
 
@@ -15,6 +22,8 @@ import { waitUntil } from "./support/processes.js";
 
 const OUTPUT_DIRECTORY = process.argv[2];
 const RESCUE_TITLE = "Búzi river rescue";
+const GAUGE_TEXT = "Gauge at the bridge reads 6.4 m and is rising 10 cm an hour.";
+const ALARM_TEXT = "Nine people on the school roof, two of them infants. Who has a boat?";
 
 /**
  * Sends a message once the sender has the group, and waits until everybody can have applied it.
@@ -57,7 +66,7 @@ async function stageScene(fixture) {
 
   const groupId = await amina.createGroup(RESCUE_TITLE, [bao, carlos, dana, esther]);
   await sendMessage(dana, groupId, {
-    text: "Gauge at the bridge reads 6.4 m and is rising 10 cm an hour.",
+    text: GAUGE_TEXT,
   });
   const name = "evacuation-routes.pdf";
   await carlos.call(
@@ -68,8 +77,7 @@ async function stageScene(fixture) {
   await sleep(500);
   await esther.stop();
   const location = { latitude: -19.88361, longitude: 34.59417 };
-  const text = "Nine people on the school roof, two of them infants. Who has a boat?";
-  const parent = await sendMessage(amina, groupId, { text, location, urgent: true });
+  const parent = await sendMessage(amina, groupId, { text: ALARM_TEXT, location, urgent: true });
   await sendMessage(bao, groupId, { text: "Boat 2 is leaving now. 15 minutes.", parent });
   await sendMessage(amina, groupId, { text: "Thank you. The clinic is expecting them." });
   await bao.restart({ isOffline: true });
@@ -100,6 +108,27 @@ async function captureDialogs(page, prefix) {
   await page.keyboard.press("Escape");
 }
 
+/**
+ * @param {Page} page Any page of the browser.
+ * @param {Buffer[]} images
+ * @param {string} name
+ */
+async function captureSideBySide(page, images, name) {
+  const canvas = await page
+    .context()
+    .browser()
+    ?.newPage({ viewport: { width: 1630, height: 840 } });
+  const style =
+    "border-radius: 14px; outline: 1px solid #9aa9b0; margin: 20px 0 0 20px; height: 800px";
+  const tags = images.map(
+    (it) => `<img style="${style}" src="data:image/png;base64,${it.toString("base64")}">`,
+  );
+  await canvas?.setContent(
+    `<body style="margin: 0; display: flex; align-items: start">${tags.join("")}`,
+  );
+  await canvas?.screenshot({ path: join(OUTPUT_DIRECTORY, `${name}.png`), omitBackground: true });
+}
+
 test("screenshots", async (context) => {
   const fixture = await Fixture.start(context);
   const { amina, bao } = await stageScene(fixture);
@@ -122,20 +151,27 @@ test("screenshots", async (context) => {
     await capture(page, `${prefix}-members`);
   }
 
-  const overview = await laptop
-    .context()
-    .browser()
-    ?.newPage({ viewport: { width: 1630, height: 840 } });
-  const style =
-    "border-radius: 14px; outline: 1px solid #9aa9b0; margin: 20px 0 0 20px; height: 800px";
-  const tags = images.map(
-    (it) => `<img style="${style}" src="data:image/png;base64,${it.toString("base64")}">`,
-  );
-  await overview?.setContent(
-    `<body style="margin: 0; display: flex; align-items: start">${tags.join("")}`,
-  );
-  await overview?.screenshot({
-    path: join(OUTPUT_DIRECTORY, "overview.png"),
-    omitBackground: true,
+  await captureSideBySide(laptop, images, "overview");
+});
+
+test("screenshots for volunteers", async (context) => {
+  const fixture = await Fixture.start(context);
+  const { amina, bao } = await stageScene(fixture);
+  await bao.restart({ isOffline: false });
+  const laptop = await fixture.openPage(amina, {
+    ...LAPTOP,
+    viewport: { width: 1180, height: 800 },
   });
+  const phone = await fixture.openPage(bao, PHONE);
+  await openConversation(laptop, RESCUE_TITLE);
+  await chooseMessageAction(laptop, GAUGE_TEXT, "Retract");
+  await capture(laptop, "laptop-retraction");
+  await clickButton(laptop, "Retract");
+  await chooseMessageAction(laptop, ALARM_TEXT, "Edit");
+  await laptop.getByRole("textbox", { name: "Text" }).fill(ALARM_TEXT.replace("Nine", "Eleven"));
+  await clickButton(laptop, "Save");
+  await phone.locator(".urgent-bar").getByText("Eleven").waitFor();
+  await phone.getByRole("searchbox").fill("roof");
+  const images = [await capture(laptop, "laptop-edit"), await capture(phone, "phone-search")];
+  await captureSideBySide(laptop, images, "volunteers");
 });

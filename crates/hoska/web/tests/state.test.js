@@ -205,6 +205,7 @@ test("dismissed messages stop counting although the group's counts have not chan
   const store = {
     api: {
       listMessages: async () => ({ messages: [...messages].reverse() }),
+      listChanges: async () => [],
       listUnsavedOperations: async () => [],
       markRead: async () => (messages = messages.map((it) => ({ ...it, is_unread: false }))),
     },

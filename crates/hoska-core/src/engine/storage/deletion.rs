@@ -20,6 +20,7 @@ use crate::ingest::topics;
 use crate::messages::composition_table;
 use crate::messages::composition_table::has_composition;
 use crate::permits::blockers;
+use crate::search::index::SearchIndex;
 use crate::transaction::Transaction;
 
 /// A bound on what deleting one event writes to the WAL.
@@ -162,6 +163,8 @@ fn prune_topic(
     if !entries.is_empty() {
         let unsaved_ids = transaction.uploads.list_ids()?;
         entries.retain(|entry| !unsaved_ids.contains(&entry.id));
+        let sequences = entries.iter().map(|entry| entry.sequence);
+        SearchIndex::new(*transaction.gate).delete_filters(sequences.collect())?;
     }
     transaction.gate.shrink_entries(&entries)?;
     transaction.imports.discount_imports(topic, entries.len())?;
@@ -219,7 +222,11 @@ fn expire_forwarded(
 }
 
 /// Returns `entry` with only its header, if it has content of `topic` from `first_class` on.
-fn prune_entry(entry: Entry, topic: Topic, first_class: Class) -> Result<Option<Entry>, Error> {
+pub(super) fn prune_entry(
+    entry: Entry,
+    topic: Topic,
+    first_class: Class,
+) -> Result<Option<Entry>, Error> {
     if matches!(entry.change, Change::Expired | Change::Flagged) {
         return Ok(None);
     }

@@ -214,6 +214,7 @@ impl Operations<'_> {
                 blocker: None,
                 sealed_unsynced: false,
                 last_sync_ms: None,
+                correction: None,
             };
             let relays = row.get_ref("relays")?.as_blob_or_null()?.map(decode).transpose();
             let draft = row.get_ref("draft")?.as_blob_or_null()?.map(decode::<Draft>).transpose();
@@ -223,6 +224,7 @@ impl Operations<'_> {
                 Ok(Operation {
                     parent: draft.get_parent(),
                     urgent: draft.is_urgent(),
+                    correction: draft.describe_correction(),
                     location: draft.get_location(),
                     attachment: draft.file.as_ref().map(NewFile::to_attachment),
                     sent_at_ms: Some(draft.sent_at_seconds.saturating_mul(1000)),

@@ -303,9 +303,13 @@ export class Api {
     return this.#requestJson("GET", `urgent?limit=${limit}`);
   }
 
-  /** @param {string[]} eventIds */
-  async dismissUrgentMarks(eventIds) {
-    await this.#request("POST", "urgent/dismiss", { event_ids: eventIds });
+  /**
+   * @param {string[]} eventIds
+   * @param {number} maxSequence A later edit keeps its mark.
+   */
+  async dismissUrgentMarks(eventIds, maxSequence) {
+    const body = { event_ids: eventIds, max_sequence: maxSequence };
+    await this.#request("POST", "urgent/dismiss", body);
   }
 
   /**
@@ -327,6 +331,90 @@ export class Api {
   async getMessage(groupId, eventId) {
     const message = await this.#requestJson("GET", `groups/${groupId}/messages/${eventId}`);
     return { ...message, group_id: groupId };
+  }
+
+  /**
+   * @param {string} text
+   * @param {string | null} cursor
+   * @param {number} limit
+   * @returns {Promise<Model.SearchPage>}
+   */
+  searchMessages(text, cursor, limit) {
+    const path = `search?limit=${limit}`;
+    return this.#requestJson("POST", path, { text, cursor }, { hasTimeout: true });
+  }
+
+  /**
+   * @param {Model.MessageReference} message
+   * @param {string} text
+   */
+  editMessage({ group_id, event_id }, text) {
+    return this.#request("POST", `groups/${group_id}/messages/${event_id}/edit`, { text });
+  }
+
+  /** @param {Model.MessageReference} message */
+  retractMessage({ group_id, event_id }) {
+    return this.#request("POST", `groups/${group_id}/messages/${event_id}/retract`);
+  }
+
+  /**
+   * @param {Model.MessageReference} message
+   * @param {string} groupId
+   * @param {string} idempotencyKey
+   */
+  forwardMessage({ group_id, event_id }, groupId, idempotencyKey) {
+    const body = { group_id: groupId, idempotency_key: idempotencyKey };
+    return this.#request("POST", `groups/${group_id}/messages/${event_id}/forward`, body);
+  }
+
+  /**
+   * @param {string} groupId
+   * @returns {Promise<Model.GroupChange[]>}
+   */
+  async listChanges(groupId) {
+    return (await this.#requestJson("GET", `groups/${groupId}/changes`)).changes;
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {"html" | "csv"} format
+   * @param {number} utcOffsetMinutes
+   */
+  async readLog(groupId, format, utcOffsetMinutes) {
+    const query = formatQuery({ format, utc_offset_minutes: utcOffsetMinutes });
+    return (await this.#request("GET", `groups/${groupId}/log?${query}`)).blob();
+  }
+
+  /**
+   * @param {string} groupId
+   * @param {{is_pinned?: boolean, is_muted?: boolean}} change
+   */
+  setPreferences(groupId, change) {
+    return this.#request("POST", `groups/${groupId}/preferences`, change);
+  }
+
+  /**
+   * @param {{text: string, group_ids: string[], idempotency_key: string}} announcement
+   * @returns {Promise<string>}
+   */
+  async sendAnnouncement(announcement) {
+    return (await this.#requestJson("POST", "announcements", announcement)).announcement_id;
+  }
+
+  /**
+   * @param {number} limit
+   * @returns {Promise<Model.AnnouncementSummary[]>}
+   */
+  async listAnnouncements(limit) {
+    return (await this.#requestJson("GET", `announcements?limit=${limit}`)).announcements;
+  }
+
+  /**
+   * @param {string} announcementId
+   * @returns {Promise<Model.Announcement>}
+   */
+  getAnnouncement(announcementId) {
+    return this.#requestJson("GET", `announcements/${announcementId}`);
   }
 
   /**
@@ -407,11 +495,14 @@ export class Api {
 
   /**
    * @param {Model.Message} message
-   * @param {boolean} isOnlyStored Starts no download.
+   * @param {Model.ChunkSelection} selection
    * @returns {Promise<ArrayBuffer | Model.DownloadProgress>}
    */
-  async readAttachment({ group_id, event_id }, isOnlyStored) {
-    const query = formatQuery({ only_stored: isOnlyStored });
+  async readAttachment({ group_id, event_id }, selection) {
+    const query = formatQuery({
+      only_stored: selection === "none",
+      skip_deleted: selection === "undeleted",
+    });
     const path = `groups/${group_id}/messages/${event_id}/attachment?${query}`;
     const response = await this.#request("GET", path);
     return response.status === 202 ? response.json() : response.arrayBuffer();

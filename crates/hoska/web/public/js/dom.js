@@ -43,6 +43,23 @@ export function createParagraph(text) {
 }
 
 /**
+ * Creates a text with a highlighted part, which may be a part of a number.
+ * @param {{before: string, matched: string, after: string}} excerpt
+ */
+export function createExcerpt({ before, matched, after }) {
+  let offset = 0;
+  const nodes = splitNumbers(before + matched + after).map(({ text, isNumber }) => {
+    const start = Math.max(0, before.length - offset);
+    const end = Math.max(0, before.length + matched.length - offset);
+    offset += text.length;
+    const mark = text.slice(start, end) && createElement("mark", {}, text.slice(start, end));
+    const children = [text.slice(0, start), mark, text.slice(end)];
+    return isNumber ? [createElement("bdo", { dir: "ltr" }, ...children)] : children;
+  });
+  return createElement("bdi", { className: "excerpt" }, ...nodes.flat());
+}
+
+/**
  * Uses an override, because groups of Arabic-Indic digits are reversed even in an LTR isolate.
  * @param {string} text
  */

@@ -7,6 +7,15 @@ import { createElement } from "./dom.js";
  * as HTML or SVG.
  */
 const RASTER_TYPES = new Set(["image/gif", "image/jpeg", "image/png", "image/webp"]);
+const AUDIO_TYPES = new Set([
+  "audio/aac",
+  "audio/mp4",
+  "audio/mpeg",
+  "audio/ogg",
+  "audio/wav",
+  "audio/webm",
+  "audio/x-m4a",
+]);
 const MAX_PHOTO_SIDE = 1600;
 /** The chunks that precede the frames of an animated PNG and of an animated WebP. */
 const ANIMATION_CHUNK = /^.PNG.*?(acTL|IDAT)|^RIFF.{4}WEBPVP8X.*?(ANIM|VP8[ L])/s;
@@ -18,12 +27,18 @@ export function isRasterImage(mediaType) {
   return RASTER_TYPES.has(mediaType);
 }
 
+/** @param {string} mediaType */
+export function isAudio(mediaType) {
+  return AUDIO_TYPES.has(mediaType);
+}
+
 /**
  * @param {BlobPart} content
  * @param {string} claimedType The media type that the sender chose.
  */
 export function createInertUrl(content, claimedType) {
-  const type = isRasterImage(claimedType) ? claimedType : "application/octet-stream";
+  const isInert = isRasterImage(claimedType) || isAudio(claimedType);
+  const type = isInert ? claimedType : "application/octet-stream";
   return URL.createObjectURL(new Blob([content], { type }));
 }
 

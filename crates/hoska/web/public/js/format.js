@@ -95,7 +95,8 @@ export function formatAccuracy({ accuracy_meters }) {
  * One line for a quotation or the list of conversations.
  * @param {Message} message
  */
-export function summarizeMessage({ after_removal, text, attachment, location }) {
+export function summarizeMessage({ after_removal, text, attachment, location, retraction }) {
+  if (retraction) return "Retracted message";
   if (after_removal) return "Message sent after removal";
   if (text) return text.slice(0, 200);
   if (attachment) return attachment.name;

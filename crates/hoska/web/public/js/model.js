@@ -39,6 +39,8 @@
  * @property {number} last_sequence
  * @property {number} urgent_count
  * @property {boolean} has_composition
+ * @property {boolean} is_pinned
+ * @property {boolean} is_muted
  * @property {number} queued_count
  * @property {number} sealed_count
  * @property {number} failed_count
@@ -54,7 +56,8 @@
 /** @typedef {{device_id: string, is_live: boolean, name: string | null, linked_at_ms: number | null}} LinkedDevice */
 /** @typedef {{latitude: number, longitude: number, accuracy_meters?: number | null}} Position */
 /** @typedef {{name: string, media_type: string, size: number}} Attachment */
-/** @typedef {{received_count: number, chunk_count: number}} DownloadProgress */
+/** @typedef {{received_count: number, chunk_count: number, is_requested: boolean}} DownloadProgress */
+/** @typedef {"all" | "undeleted" | "none"} ChunkSelection The missing chunks that a read requests. */
 
 /**
  * @typedef {object} CompositionFields
@@ -74,6 +77,7 @@
  * @property {string} group_id Added by the client.
  * @property {string} event_id
  * @property {number} sequence
+ * @property {number} epoch
  * @property {string} author_user_id
  * @property {string} author_device_id
  * @property {string} author_name
@@ -91,12 +95,32 @@
  * @property {number | null} recipient_count Set if this device sent it and collects receipts.
  * @property {boolean} is_unread
  * @property {boolean} has_urgent_mark
+ * @property {Correction | null} edit
+ * @property {Correction | null} retraction
  */
 
+/** @typedef {{event_id: string, sequence: number, user_id: string, name: string, sent_at_ms: number, operation_id: string | null}} Correction */
+/** @typedef {Message & {excerpt: {before: string, matched: string, after: string}}} SearchHit */
+/** @typedef {{messages: SearchHit[], next_cursor: string | null, unavailable_count: number}} SearchPage */
 /** @typedef {{messages: Message[], next_cursor: string | null}} MessagePage */
 /** @typedef {Pick<Message, "group_id" | "event_id">} MessageReference */
 /** @typedef {{count: number, messages: Message[]}} UrgentList */
 /** @typedef {{user_id: string, name: string, is_acknowledged: boolean, is_member: boolean}} Receipt */
+
+/** @typedef {{announcement_id: string, text: string | null, sent_at_ms: number, group_count: number}} AnnouncementSummary */
+/** @typedef {AnnouncementSummary & {operations: Operation[], recipients: Receipt[]}} Announcement */
+
+/**
+ * A change of a group or its members, which follows the messages of its epoch.
+ * @typedef {object} GroupChange
+ * @property {string} event_id
+ * @property {number} epoch
+ * @property {"create" | "add" | "promote" | "demote" | "remove" | "leave" | "rename" | "close"} action
+ * @property {{user_id: string, name: string}} actor
+ * @property {{user_id: string, name: string}[]} users
+ * @property {string | null} name
+ * @property {boolean} is_void
+ */
 
 /**
  * @typedef {object} MessageQuery
@@ -110,6 +134,7 @@
 /**
  * @typedef {object} Operation
  * @property {string} operation_id
+ * @property {string} group_id
  * @property {"queued" | "sealed" | "saved" | "failed"} state
  * @property {string | null} event_id
  * @property {string[]} relays
@@ -120,6 +145,7 @@
  * @property {Position | null} location
  * @property {Attachment | null} attachment
  * @property {number | null} sent_at_ms
+ * @property {{target_event_id: string, is_retraction: boolean} | null} correction
  */
 
 /**
@@ -127,7 +153,9 @@
  * @property {number} sequence
  * @property {"applied" | "opaque" | "rejected" | "expired" | "flagged"} change
  * @property {string} event_id
- * @property {"create" | "membership" | "key" | "message" | "chunk" | "notice"} kind
+ * @property {"create" | "membership" | "key" | "message" | "correction" | "chunk" | "notice"} kind
+ * @property {object} [membership] Set if the event changes the group or its members.
+ * @property {string} [target_event_id] The message that a correction changes.
  * @property {string | null} group_id
  */
 

@@ -79,3 +79,17 @@ export class TaskQueue {
     return result;
   }
 }
+
+/** Gives equal requests of one form the same idempotency key, so that a repetition sends once. */
+export class RequestKeys {
+  /** @type {Map<string, string>} */
+  #keys = new Map();
+
+  /** @param {object} request */
+  get(request) {
+    const json = JSON.stringify(request);
+    const key = this.#keys.get(json) ?? crypto.randomUUID();
+    this.#keys.set(json, key);
+    return key;
+  }
+}

@@ -280,3 +280,13 @@ export async function openNewLink(page, device) {
   await page.goto("about:blank");
   await page.goto(device.link);
 }
+
+/**
+ * @param {Page} page
+ * @param {string} text The message's.
+ * @param {string} name The button in its menu.
+ */
+export async function chooseMessageAction(page, text, name) {
+  await findRow(page, text).getByRole("button", { name: "More" }).click();
+  await clickButton(page, name);
+}

@@ -22,6 +22,8 @@ const FIREFOX_PREFERENCES = {
   "network.dns.disabled": true,
   // Headless Firefox reports no pointer. 6 is a fine pointer that can hover.
   "ui.primaryPointerCapabilities": 6,
+  "media.navigator.streams.fake": true,
+  "media.navigator.permission.disabled": true,
 };
 
 const BROWSER = process.env.HOSKA_BROWSER ?? "chromium";

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { IS_FIREFOX, launchBrowser } from "./browsers.js";
 import { saveDownload, watchPage } from "./pages.js";
-import { Network } from "./processes.js";
+import { Network, waitUntil } from "./processes.js";
 
 /** @import {TestContext} from "node:test" */
 /** @import {BrowserContext, BrowserContextOptions, Locator, Page} from "playwright-core" */
@@ -90,6 +90,17 @@ export class Fixture {
     const groupId = await amina.createGroup(title, [bao, carlos]);
     await Promise.all([bao, carlos].map((device) => device.importFrom(amina)));
     return { amina, bao, carlos, groupId };
+  }
+
+  /** Starts two members of one group that use the relays. */
+  async startConnectedGroup() {
+    const [amina, bao] = await Promise.all(["Amina", "Bao"].map((name) => this.startDevice(name)));
+    const groupId = await amina.createGroup("Water", [bao]);
+    await waitUntil(
+      "Bao has joined",
+      async () => (await bao.call("GET", "groups")).groups[0]?.is_member,
+    );
+    return { amina, bao, groupId };
   }
 
   /**

@@ -9,26 +9,34 @@ import { keepUpdated, openDialog } from "./dialog.js";
 /** @import {Message, Receipt} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 
+const DELIVERY_TEXT =
+  "Delivered means that a device of the member has it, not that they have read it. " +
+  "Members who joined later cannot read it, and are not listed.";
+
 /**
  * @param {Store} store
  * @param {Message} message
  */
 export function openReceiptsDialog(store, message) {
-  const list = createElement("ul");
-  const rows = new KeyedList(list, renderReceipt);
-  const text =
-    "Delivered means that a device of the member has it, not that they have read it. " +
-    "Members who joined later cannot read it, and are not listed.";
-  const dialog = openDialog("Who has this message", createBox("hint", text), list);
-  keepUpdated(dialog, store, async () => {
-    const receipts = await store.api.listReceipts(message);
+  const receipts = new ReceiptList();
+  const dialog = openDialog("Who has this message", receipts.element);
+  keepUpdated(dialog, store, async () => receipts.update(await store.api.listReceipts(message)));
+}
+
+export class ReceiptList {
+  #list = createElement("ul");
+  #rows = new KeyedList(this.#list, renderReceipt);
+  element = createBox("stack", createBox("hint", DELIVERY_TEXT), this.#list);
+
+  /** @param {Receipt[]} receipts */
+  update(receipts) {
     // Those who lack the message come first, because the sender must reach them another way.
-    receipts.sort(
+    const sorted = receipts.toSorted(
       (a, b) =>
         Number(a.is_acknowledged) - Number(b.is_acknowledged) || a.name.localeCompare(b.name),
     );
-    rows.update(receipts.map((receipt) => ({ ...receipt, key: receipt.user_id })));
-  });
+    this.#rows.update(sorted.map((receipt) => ({ ...receipt, key: receipt.user_id })));
+  }
 }
 
 /** @param {Receipt & {key: string}} receipt */

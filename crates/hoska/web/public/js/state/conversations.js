@@ -27,6 +27,8 @@ import { isNewer } from "./history.js";
  * @property {boolean} isClosed
  * @property {boolean} isAbandoned Whether the other user has left a direct conversation.
  * @property {boolean} canSend
+ * @property {boolean} isPinned
+ * @property {boolean} isMuted
  * @property {GroupSummary["membership"]} membership
  * @property {number} unreadCount
  * @property {number} urgentCount
@@ -40,7 +42,7 @@ import { isNewer } from "./history.js";
  * @param {Group[]} groups
  * @param {string | null} ownUserId
  * @param {Set<string>} leavingIds The groups with a queued leave, which refuse new messages.
- * @returns {Conversation[]} The most recently active first.
+ * @returns {Conversation[]} The pinned first, and then the most recently active.
  */
 export function buildConversations(groups, ownUserId, leavingIds = new Set()) {
   /** @param {Group} group */
@@ -69,6 +71,8 @@ export function buildConversations(groups, ownUserId, leavingIds = new Set()) {
       isClosed: primary.is_closed,
       isAbandoned,
       canSend: primary.is_member && !primary.is_closed && !isAbandoned,
+      isPinned: groups.some((group) => group.is_pinned),
+      isMuted: groups.some((group) => group.is_muted),
       membership: primary.membership,
       unreadCount: groups.reduce((sum, group) => sum + group.unread_count, 0),
       urgentCount: groups.reduce((sum, group) => sum + group.urgent_count, 0),
@@ -78,7 +82,9 @@ export function buildConversations(groups, ownUserId, leavingIds = new Set()) {
       lastSequence: Math.max(...groups.map((group) => group.last_sequence)),
     };
   });
-  return conversations.sort((a, b) => b.lastSequence - a.lastSequence);
+  return conversations.sort(
+    (a, b) => Number(b.isPinned) - Number(a.isPinned) || b.lastSequence - a.lastSequence,
+  );
 }
 
 /**

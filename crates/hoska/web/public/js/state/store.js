@@ -129,9 +129,12 @@ export class Store {
     return [...users.values()].sort((a, b) => a.name.localeCompare(b.name));
   }
 
-  /** @param {Model.MessageReference} message */
-  async dismissUrgentMark({ event_id }) {
-    await this.api.dismissUrgentMarks([event_id]);
+  /**
+   * An edit that has arrived since the page read `message` keeps its mark.
+   * @param {Pick<Model.Message, "event_id" | "sequence" | "edit">} message
+   */
+  async dismissUrgentMark({ event_id, sequence, edit }) {
+    await this.api.dismissUrgentMarks([event_id], Math.max(sequence, edit?.sequence ?? 0));
     await this.reload();
   }
 

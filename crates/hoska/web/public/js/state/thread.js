@@ -6,7 +6,7 @@ import { TaskQueue, coalesceRuns } from "../tasks.js";
 import { readWindow } from "./history.js";
 import { UnreadMessages } from "./unread.js";
 
-/** @import {FeedEntry, Message, MessageReference, Operation} from "../model.js" */
+/** @import {FeedEntry, GroupChange, Message, MessageReference, Operation} from "../model.js" */
 /** @import {Conversation} from "./conversations.js" */
 /** @import {MessageWindow} from "./history.js" */
 /** @import {Store} from "./store.js" */
@@ -25,6 +25,11 @@ const MIN_SAVE_INTERVAL_MS = 200;
 export class Thread {
   /** @type {MessageWindow} */
   window = { messages: [], hasOlder: false, hasNewer: false };
+  /**
+   * The changes of the group, in display order. A direct conversation shows none.
+   * @type {GroupChange[]}
+   */
+  changes = [];
   /**
    * Queued and failed sends, which have no event.
    * @type {Operation[]}
@@ -51,6 +56,7 @@ export class Thread {
    */
   #pendingJump;
   #isWindowStale = true;
+  #areChangesStale = true;
   /** Whether `window` is about to be replaced by one that has been read already. */
   #isRefreshing = false;
   /** @type {string | undefined} */
@@ -113,11 +119,12 @@ export class Thread {
   }
 
   /**
-   * Returns the progress of a message of this device, or null if the device has no send for it.
+   * Returns the progress of a message or of its correction, or null if another device has sent that.
    * @param {Message} message
    * @returns {Pick<Operation, "state" | "relays" | "error"> | null}
    */
-  getSendProgress({ operation_id, event_id }) {
+  getSendProgress(message) {
+    const { operation_id, event_id } = message.retraction ?? message.edit ?? message;
     if (!operation_id) return null;
     const state = this.#isOutboxComplete ? "saved" : "sealed";
     return this.#unsavedEvents.get(event_id) ?? { state, relays: [], error: null };
@@ -171,11 +178,13 @@ export class Thread {
       this.window.messages.some(
         ({ recipient_count, acknowledged_by }) => acknowledged_by.length < (recipient_count ?? 0),
       );
-    for (const { kind, change, group_id, event_id } of entries) {
+    for (const { kind, change, group_id, event_id, target_event_id, membership } of entries) {
       const isRelevant = kind === "notice" ? awaitsNotice : groupIds.includes(group_id ?? "");
       if (isRelevant && kind !== "chunk") this.#isWindowStale = true;
+      if (isRelevant && membership) this.#areChangesStale = true;
       // A readmission makes a parent readable, with a second entry.
       if (change === "flagged" || change === "applied") this.#parents.delete(event_id);
+      if (target_event_id) this.#parents.delete(target_event_id);
     }
   };
 
@@ -193,6 +202,7 @@ export class Thread {
       // A message that was in the window before this and is not in the outbox is certainly saved.
       const lists = groups.map(({ group_id }) => this.#store.api.listUnsavedOperations(group_id));
       const operations = (await Promise.all(lists)).flat();
+      await this.#readChanges(conversation);
       if (loaded && !destination && !this.#isViewportInside(loaded)) {
         this.#isWindowStale = true;
         this.#requestRefresh();
@@ -200,6 +210,10 @@ export class Thread {
       }
       if (loaded) {
         this.window = loaded.window;
+        // A quotation may have been taken from the previous window after its correction arrived.
+        for (const message of loaded.window.messages) {
+          if (this.#parents.has(message.event_id)) this.#parents.set(message.event_id, message);
+        }
         this.#windowAnchorId = loaded.anchor?.event_id;
         this.#unread.setWindow(loaded.window.messages, loaded.outside);
       }
@@ -212,12 +226,19 @@ export class Thread {
       this.#isOutboxComplete = operations.length < MAX_LIST_LENGTH;
       this.#onChange(destination);
     } catch (error) {
-      this.#isWindowStale = true;
+      this.#isWindowStale = this.#areChangesStale = true;
       if (hasErrorCode(error, "not_found")) this.#pendingJump = { message: null };
       throw error;
     } finally {
       this.#isRefreshing = false;
     }
+  }
+
+  /** @param {Conversation} conversation */
+  async #readChanges({ id, isDirect }) {
+    if (!this.#areChangesStale || isDirect) return;
+    this.#areChangesStale = false;
+    this.changes = await this.#store.api.listChanges(id);
   }
 
   /**

@@ -49,7 +49,7 @@ export class App {
   constructor(store, root) {
     this.#store = store;
     this.#root = root;
-    this.#sidebar = new Sidebar(store);
+    this.#sidebar = new Sidebar(store, (message) => this.#showMessage(message));
     this.#urgentBar = new UrgentBar(store, (message) => this.#showMessage(message));
     this.#membershipBar = new MembershipBar(store);
     this.#pendingExclusions = new PendingExclusions(store);
@@ -166,7 +166,8 @@ export class App {
     this.#enrollmentBar.update();
     this.#pendingExclusions.update(() => true, 1);
     this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
-    const unreadCount = conversations.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
+    const unmuted = conversations.filter(({ isMuted }) => !isMuted);
+    const unreadCount = unmuted.reduce((sum, { unreadCount }) => sum + unreadCount, 0);
     const prefixes = [urgent.count > 0 && "URGENT", unreadCount > 0 && `(${unreadCount})`];
     document.title = [...prefixes.filter(Boolean), "Hoska"].join(" ");
   }

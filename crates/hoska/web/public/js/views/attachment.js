@@ -1,7 +1,7 @@
-/** @file Photos and files, which cross the network only when the user asks for them. */
+/** @file Photos, voice notes and files. Only small photos and voice notes download unasked. */
 
 import { createBox, createElement, createText } from "../dom.js";
-import { createInertUrl, isRasterImage } from "../files.js";
+import { createInertUrl, isAudio, isRasterImage } from "../files.js";
 import { formatError, formatSize } from "../format.js";
 import { sleep } from "../tasks.js";
 import { openDialog } from "../dialogs/dialog.js";
@@ -9,9 +9,11 @@ import { createIcon } from "./icons.js";
 import { createButton, createIconButton, createLines } from "./widgets.js";
 
 /** @import {Api} from "../api.js" */
-/** @import {Attachment, Message} from "../model.js" */
+/** @import {Attachment, ChunkSelection, Message} from "../model.js" */
 
 const POLL_INTERVAL_MS = 400;
+/** It covers a reduced photo, and five minutes of a voice note. */
+const MAX_AUTOMATIC_SIZE = 1024 * 1024;
 
 /** @typedef {{progress: number} | {url: string} | {error: string}} Download */
 
@@ -41,18 +43,24 @@ export class Downloads {
   }
 
   /**
+   * Returns the state of the file of a message that is on the screen or near it.
    * @param {Message} message
-   * @param {boolean} isOwn Whether this device has sent it. It shows such a photo if it still has it.
    */
-  getDownload(message, isOwn) {
-    const isPhoto = isRasterImage(message.attachment?.media_type ?? "");
-    if (isOwn && isPhoto && !this.#downloads.has(message.event_id)) this.#fetch(message, true);
-    return this.#downloads.get(message.event_id) ?? null;
+  getDownload(message) {
+    const { event_id, attachment, after_removal } = message;
+    const isInline =
+      attachment && (isRasterImage(attachment.media_type) || isAudio(attachment.media_type));
+    if (isInline && !this.#downloads.has(event_id)) {
+      const isAutomatic =
+        attachment.size <= MAX_AUTOMATIC_SIZE && !after_removal && !isSavingData();
+      this.#fetch(message, isAutomatic ? "undeleted" : "none");
+    }
+    return attachment && (this.#downloads.get(event_id) ?? null);
   }
 
   /** @param {Message} message */
   start(message) {
-    this.#fetch(message, false);
+    this.#fetch(message, "all");
     this.#onChange();
   }
 
@@ -69,13 +77,13 @@ export class Downloads {
 
   /**
    * @param {Message} message
-   * @param {boolean} isOnlyStored
+   * @param {ChunkSelection} selection
    */
-  async #fetch(message, isOnlyStored) {
+  async #fetch(message, selection) {
     const { event_id, attachment } = message;
     this.#downloads.set(event_id, { progress: 0 });
     for (;;) {
-      const result = await this.#api.readAttachment(message, isOnlyStored).catch(formatError);
+      const result = await this.#api.readAttachment(message, selection).catch(formatError);
       if (this.#isClosed) return;
       /** @type {Download | null} */
       let download = null;
@@ -83,7 +91,7 @@ export class Downloads {
         download = { error: result };
       } else if (result instanceof ArrayBuffer) {
         download = { url: createInertUrl(result, attachment?.media_type ?? "") };
-      } else if (!isOnlyStored) {
+      } else if (result.is_requested) {
         download = { progress: result.received_count / result.chunk_count };
       }
       this.#downloads.set(event_id, download);
@@ -94,13 +102,19 @@ export class Downloads {
   }
 }
 
+/** Returns whether the user has asked the browser to save data. */
+function isSavingData() {
+  return !!(/** @type {{connection?: {saveData: boolean}}} */ (navigator).connection?.saveData);
+}
+
 /**
  * @param {Attachment} attachment
  * @param {string} detail
  */
 function describeFile({ name, media_type, size }, detail) {
+  const icon = isRasterImage(media_type) ? "image" : isAudio(media_type) ? "microphone" : "file";
   return [
-    createBox("card-icon", createIcon(isRasterImage(media_type) ? "image" : "file")),
+    createBox("card-icon", createIcon(icon)),
     createLines(createText("", name), `${formatSize(size)} · ${detail}`),
   ];
 }
@@ -117,7 +131,9 @@ export function renderAttachment(attachment, download, actions) {
     const properties = { className: "card", href: download.url, download: name };
     return createBox(
       "input-row saved-file",
-      createElement("a", properties, ...describeFile(attachment, "Save")),
+      isAudio(media_type)
+        ? createElement("audio", { src: download.url, controls: true, ariaLabel: name })
+        : createElement("a", properties, ...describeFile(attachment, "Save")),
       createIconButton("trash", "Delete from this device", actions.remove),
     );
   }

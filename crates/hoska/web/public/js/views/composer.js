@@ -2,6 +2,7 @@
 
 import { openLocationDialog } from "../dialogs/location.js";
 import { openOriginalPhotoDialog } from "../dialogs/original-photo.js";
+import { openVoiceNoteDialog } from "../dialogs/voice-note.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
 import { chooseFiles } from "../files.js";
 import { formatAccuracy, formatPosition, formatSize, summarizeMessage } from "../format.js";
@@ -85,10 +86,17 @@ export class Composer {
         composition.edit({ location }),
       );
     };
+    const recordVoiceNote = () => {
+      const composition = this.#composition;
+      return openVoiceNoteDialog(store, thread.conversation.id, (file) =>
+        this.attachFiles([file], composition),
+      );
+    };
     const controls = createBox(
       "composer-controls",
       createIconButton("attach", "Attach photos or files", attachFiles),
       createIconButton("pin", "Attach a location", attachLocation),
+      createIconButton("microphone", "Record a voice note", recordVoiceNote),
       createBox("composer-input", this.#input, this.#urgentButton),
       this.#sendButton,
     );

@@ -2,8 +2,10 @@
 
 import { hasErrorCode, isUnanswered } from "../api.js";
 import { openBlockerDialog } from "../dialogs/blocker.js";
+import { openConversationOptions } from "../dialogs/conversation-options.js";
 import { openDialog } from "../dialogs/dialog.js";
 import { openMembersDialog } from "../dialogs/members.js";
+import { openMessageActions } from "../dialogs/message-actions.js";
 import { openReceiptsDialog } from "../dialogs/receipts.js";
 import {
   confirmConversationDeletion,
@@ -75,6 +77,7 @@ export class ConversationView {
     });
     this.#timeline = new Timeline(store, this.#thread, this.#downloads, {
       reply: (message) => this.#composer.startReply(message),
+      showActions: (message) => openMessageActions(store, message),
       showReceipts: (message) => openReceiptsDialog(store, message),
       download: (message) => this.#downloads.start(message),
       deleteDownload: (message) =>
@@ -114,10 +117,20 @@ export class ConversationView {
     );
     const showMembers = () => openMembersDialog(store, this.#thread.conversation.id);
     const membersButton = createIconButton("members", "Members", showMembers);
+    const optionsButton = createIconButton("more", "Conversation options", () =>
+      openConversationOptions(store, this.#thread.conversation),
+    );
     this.element = createElement(
       "section",
       { className: "conversation" },
-      createElement("header", { className: "bar" }, backLink, heading, membersButton),
+      createElement(
+        "header",
+        { className: "bar" },
+        backLink,
+        heading,
+        membersButton,
+        optionsButton,
+      ),
       notices,
       this.#timeline.element,
       this.#composer.element,

@@ -7,6 +7,7 @@ import {
   formatError,
   formatPosition,
   formatTime,
+  formatTimeOrDay,
   roundPosition,
 } from "../format.js";
 import { renderAttachment, renderUnsentFile } from "./attachment.js";
@@ -23,11 +24,12 @@ import {
 /** @import {Child} from "../dom.js" */
 /** @import {Message, Operation, Position} from "../model.js" */
 /** @import {IconName} from "./icons.js" */
-/** @import {CollapsedRow, DraftRow, MessageRow, Quotation, Row} from "./rows.js" */
+/** @import {ChangeRow, CollapsedRow, DraftRow, MessageRow, Quotation, Row} from "./rows.js" */
 
 /**
  * @typedef {object} RowActions
  * @property {(message: Message) => void} reply
+ * @property {(message: Message) => void} showActions
  * @property {(message: Message) => void} showReceipts
  * @property {(message: Message) => void} download
  * @property {(message: Message) => void} deleteDownload
@@ -48,6 +50,20 @@ const STATE_LABELS = {
   failed: ["alert", "Failed", "Cannot be sent"],
 };
 
+/** @type {Record<ChangeRow["change"]["action"], string>} */
+const CHANGE_VERBS = {
+  create: "created the group",
+  add: "added",
+  promote: "gave the admin role to",
+  demote: "took the admin role from",
+  remove: "removed",
+  leave: "left",
+  rename: "renamed the group to",
+  close: "closed the group",
+};
+/** The log of the conversation has all of them. */
+const MAX_NAME_COUNT = 12;
+
 const PROVISIONAL_TEXT = ". This can change when an admin connects.";
 const UNSYNCED_TEXT =
   "Relays had not confirmed the members, so someone whose removal had not arrived can read it.";
@@ -57,6 +73,7 @@ const UNSYNCED_TEXT =
  * @param {RowActions} actions
  */
 export function renderRow(row, actions) {
+  if (row.kind === "change") return renderChange(row);
   if (row.kind === "collapsed") return renderCollapsed(row, actions);
   return row.kind === "draft" ? renderDraft(row, actions) : renderMessage(row, actions);
 }
@@ -72,7 +89,8 @@ function createRow(...children) {
  */
 function renderMessage(row, actions) {
   const { message, author, isContinuation, progress } = row;
-  const { author_user_id, text, location, attachment, urgent, after_removal } = message;
+  const { author_user_id, text, location, attachment, after_removal, retraction } = message;
+  const urgent = message.urgent && !retraction;
   const bubble = createBox(
     "bubble",
     author !== null &&
@@ -92,7 +110,9 @@ function renderMessage(row, actions) {
         remove: () => actions.deleteDownload(message),
       }),
     location && renderLocation(location),
-    text === null
+    retraction &&
+      createBox("hint retraction", "Retracted by ", createText("", row.retractor ?? "")),
+    text === null && !retraction
       ? createBox("hint", "This message needs a newer version of Hoska.")
       : text && createParagraph(text),
     progress?.error &&
@@ -118,7 +138,11 @@ function renderMessage(row, actions) {
     author !== null &&
       (isContinuation ? createBox("avatar") : createAvatar(author_user_id, message.author_name)),
     bubble,
-    row.canReply && createIconButton("reply", "Reply", () => actions.reply(message)),
+    createBox(
+      "message-actions",
+      row.canReply && createIconButton("reply", "Reply", () => actions.reply(message)),
+      !retraction && createIconButton("more", "More", () => actions.showActions(message)),
+    ),
   );
   line.classList.toggle("is-own", row.isOwn);
   line.classList.toggle("is-continuation", isContinuation);
@@ -185,6 +209,8 @@ function renderFooter({ message, progress, receipts }, actions) {
         () => actions.showReceipts(message),
         { icon: "checks", className: "link-button" },
       ),
+    message.edit &&
+      createElement("span", {}, `Edited ${formatTimeOrDay(message.edit.sent_at_ms)} ·`),
     createElement("time", {}, formatTime(message.sent_at_ms)),
     isDelivered && renderState("delivered"),
     // A LAN or a file delivers a message that no relay has.
@@ -203,12 +229,13 @@ function renderState(state) {
  * @param {RowActions} actions
  */
 function renderDraft({ operation, quotation, canEdit, isWithdrawing }, actions) {
-  const { state, text, error, parent, urgent, location, attachment } = operation;
+  const { state, text, error, parent, urgent, location, attachment, correction } = operation;
   const isFailed = state === "failed";
   const bubble = createBox(
     "bubble",
     urgent && createUrgentTag(),
-    renderQuotation(quotation, parent, actions),
+    correction && createBox("tag is-pending", correction.is_retraction ? "Retraction" : "Edit"),
+    renderQuotation(quotation, correction?.target_event_id ?? parent, actions),
     attachment && renderUnsentFile(attachment, () => actions.saveFile(operation)),
     location && renderLocation(location),
     text && createParagraph(text),
@@ -250,4 +277,20 @@ function renderCollapsed({ messages, isProvisional }, actions) {
   );
   const button = createButton("Show", () => actions.expand(messages), { className: "link-button" });
   return createRow(createBox("remark", createIcon("lock"), text, button));
+}
+
+/** @param {ChangeRow} row */
+function renderChange({ change, actor, names }) {
+  const listed = change.name === null ? names.slice(0, MAX_NAME_COUNT) : [change.name];
+  const otherCount = names.length - listed.length;
+  return createRow(
+    createBox(
+      "change",
+      createText("", actor),
+      ` ${CHANGE_VERBS[change.action]}`,
+      ...listed.flatMap((name, index) => [index > 0 ? ", " : " ", createText("", name)]),
+      otherCount > 0 && ` and ${formatCount(otherCount, "other")}`,
+      change.is_void && " (without effect, because of a concurrent removal or demotion)",
+    ),
+  );
 }

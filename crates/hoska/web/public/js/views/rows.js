@@ -1,15 +1,17 @@
 /** @file Describes each row of a timeline as a plain value, from which message.js renders it. */
 
 import {
+  abbreviateId,
   formatAuthor,
   formatDay,
+  formatUserName,
   isFromRevokedDevice,
   isSameDay,
   summarizeMessage,
 } from "../format.js";
 import { findPartitionPoint } from "../search.js";
 
-/** @import {Message, MessageReference, Operation} from "../model.js" */
+/** @import {GroupChange, Message, MessageReference, Operation} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
 /** @import {Thread} from "../state/thread.js" */
 /** @import {Download, Downloads} from "./attachment.js" */
@@ -36,13 +38,16 @@ const CONTINUATION_INTERVAL_MS = 5 * 60_000;
  * @property {Download | null} download
  * @property {boolean} isProvisional Whether its `after_removal` mark can change.
  * @property {boolean} canReply
+ * @property {string | null} retractor Who has retracted the message.
  */
 
 /** @typedef {{kind: "collapsed", key: string, messages: Message[], isProvisional?: boolean}} CollapsedRow */
 /** @typedef {{kind: "draft", key: string, operation: Operation}} DraftItem */
 /** @typedef {DraftItem & {quotation: Quotation, canEdit: boolean, isWithdrawing: boolean}} DraftRow */
-/** @typedef {MessageRow | CollapsedRow | DraftRow} Row */
-/** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftItem} Item */
+/** @typedef {{kind: "change", key: string, change: GroupChange}} ChangeItem */
+/** @typedef {ChangeItem & {actor: string, names: string[]}} ChangeRow */
+/** @typedef {MessageRow | CollapsedRow | DraftRow | ChangeRow} Row */
+/** @typedef {Pick<MessageRow, "kind" | "key" | "message"> | CollapsedRow | DraftItem | ChangeItem} Item */
 
 export class RowBuilder {
   /**
@@ -55,7 +60,7 @@ export class RowBuilder {
   /** @type {Item[]} */
   #items = [];
   /**
-   * For each row of messages, the index of its first message in the thread's window.
+   * For each row but a draft, the index in the thread's window of its first message or the next.
    * @type {number[]}
    */
   #messageIndexes = [];
@@ -84,10 +89,21 @@ export class RowBuilder {
    * @returns {RowList}
    */
   listRows() {
-    const { window, drafts } = this.#thread;
+    const { window, drafts, changes } = this.#thread;
     this.#items = [];
     this.#messageIndexes = [];
+    // An earlier change may belong among the messages that are not loaded.
+    const firstEpoch = window.hasOlder ? (window.messages[0]?.epoch ?? 0) : 0;
+    let changeIndex = findPartitionPoint(changes, ({ epoch }) => epoch < firstEpoch);
+    const addChanges = (/** @type {number} */ endEpoch, /** @type {number} */ messageIndex) => {
+      for (; changes[changeIndex]?.epoch < endEpoch; changeIndex++) {
+        const change = changes[changeIndex];
+        this.#items.push({ kind: "change", key: `${change.event_id} ${change.action}`, change });
+        this.#messageIndexes.push(messageIndex);
+      }
+    };
     window.messages.forEach((message, index) => {
+      addChanges(message.epoch, index);
       const key = message.event_id;
       const previous = this.#items.at(-1);
       const isCollapsed = message.after_removal && !this.#expandedIds.has(key);
@@ -102,6 +118,7 @@ export class RowBuilder {
       );
       this.#messageIndexes.push(index);
     });
+    if (!window.hasNewer) addChanges(Infinity, window.messages.length);
     for (const operation of window.hasNewer ? [] : drafts) {
       this.#items.push({ kind: "draft", key: operation.operation_id, operation });
     }
@@ -135,10 +152,21 @@ export class RowBuilder {
     if (item.kind === "collapsed") {
       return { ...item, isProvisional: item.messages.some((it) => this.#hasProvisionalMark(it)) };
     }
+    if (item.kind === "change") {
+      const { members } = this.#thread.conversation;
+      const [actor, ...names] = [item.change.actor, ...item.change.users].map(
+        ({ user_id, name }, position) => {
+          if (user_id === this.#store.ownUserId) return position === 0 ? "You" : "you";
+          return name ? formatUserName(user_id, name, members) : abbreviateId(user_id);
+        },
+      );
+      return { ...item, actor, names };
+    }
     if (item.kind === "draft") {
-      const quotation = this.#buildQuotation(item.operation);
+      const { parent, correction } = item.operation;
+      const quotation = this.#buildQuotation({ parent: correction?.target_event_id ?? parent });
       const isWithdrawing = this.#thread.withdrawnIds.has(item.key);
-      return { ...item, quotation, canEdit: canSend, isWithdrawing };
+      return { ...item, quotation, canEdit: canSend && !correction, isWithdrawing };
     }
     const { message } = item;
     const previous = index > 0 ? this.#items[index - 1] : null;
@@ -146,7 +174,7 @@ export class RowBuilder {
     const previousTime =
       previous?.kind === "collapsed"
         ? previous.messages[0].sent_at_ms
-        : previousMessage?.sent_at_ms;
+        : this.#thread.window.messages[this.#messageIndexes[index] - 1]?.sent_at_ms;
     const isNewDay = previousTime === undefined || !isSameDay(previousTime, message.sent_at_ms);
     const hasDivider = message.event_id === this.dividerId;
     const isContinuation =
@@ -170,10 +198,20 @@ export class RowBuilder {
       quotation: this.#buildQuotation(message),
       progress,
       receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
-      download: this.#downloads.getDownload(message, progress !== null),
+      download: this.#downloads.getDownload(message),
       isProvisional: this.#hasProvisionalMark(message),
-      canReply: canSend,
+      canReply: canSend && !message.retraction,
+      retractor: this.#formatRetractor(message),
     };
+  }
+
+  /** @param {Message} message */
+  #formatRetractor({ retraction, author_user_id }) {
+    if (!retraction) return null;
+    const { user_id, name } = retraction;
+    if (user_id === this.#store.ownUserId) return "you";
+    const label = formatUserName(user_id, name, this.#thread.conversation.members);
+    return user_id === author_user_id ? label : `the admin ${label}`;
   }
 
   /** @param {Message} message */

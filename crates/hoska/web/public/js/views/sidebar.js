@@ -1,6 +1,7 @@
 /** @file The list of conversations, with the state of the device below it. */
 
 import { openAccountDialog, openOwnContactDialog } from "../dialogs/account.js";
+import { openAnnouncementsDialog } from "../dialogs/announcements.js";
 import { openNetworkDialog } from "../dialogs/network.js";
 import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { KeyedList, createBox, createElement, createText } from "../dom.js";
@@ -18,8 +19,10 @@ import {
 } from "../state/notices.js";
 import { createIcon } from "./icons.js";
 import { NameFilter } from "./name-filter.js";
+import { SearchResults } from "./search-results.js";
 import { createAvatar, createButton, createIconButton, createNotice } from "./widgets.js";
 
+/** @import {MessageReference} from "../model.js" */
 /** @import {Conversation} from "../state/conversations.js" */
 /** @import {Store} from "../state/store.js" */
 
@@ -35,6 +38,8 @@ import { createAvatar, createButton, createIconButton, createNotice } from "./wi
  * @property {number} urgentCount
  * @property {number} unreadCount
  * @property {boolean} isOpen
+ * @property {boolean} isPinned
+ * @property {boolean} isMuted
  */
 
 export class Sidebar {
@@ -42,20 +47,38 @@ export class Sidebar {
   /** @type {string | undefined} */
   #openId;
   #filter;
+  #results;
   #newButton;
+  #announceButton;
+  #showsOnlyUnread = false;
+  #unreadButton = createButton("Unread", () => {
+    this.#showsOnlyUnread = !this.#showsOnlyUnread;
+    this.update(this.#openId);
+  });
+  #allReadNote = createBox("empty-state", "No conversation needs your attention.");
   #list = createElement("ul", { className: "conversations" });
   #entries = new KeyedList(this.#list, renderEntry);
   #emptyState;
   #account;
   #notices;
 
-  /** @param {Store} store */
-  constructor(store) {
+  /**
+   * @param {Store} store
+   * @param {(message: MessageReference) => void} showMessage
+   */
+  constructor(store, showMessage) {
     this.#store = store;
     this.#filter = new NameFilter(store.api, () => this.update(this.#openId));
     this.#filter.element.ariaLabel = "Search";
+    this.#results = new SearchResults(store, showMessage);
+    this.#filter.element.addEventListener("input", () =>
+      this.#results.setText(this.#filter.element.value.trim()),
+    );
     this.#newButton = createIconButton("plus", "New conversation", () =>
       openNewConversationDialog(store),
+    );
+    this.#announceButton = createIconButton("announce", "Announcements", () =>
+      openAnnouncementsDialog(store),
     );
     this.#list.onkeydown = moveFocus;
     this.#emptyState = createBox(
@@ -77,6 +100,7 @@ export class Sidebar {
       { className: "bar" },
       createElement("img", { src: "icon.svg", alt: "", width: 28, height: 28 }),
       createElement("h1", {}, "Hoska"),
+      this.#announceButton,
       this.#newButton,
       account,
     );
@@ -84,8 +108,14 @@ export class Sidebar {
       "nav",
       { className: "sidebar", ariaLabel: "Conversations" },
       header,
-      createBox("search", this.#filter.element),
-      createBox("sidebar-list", this.#list, this.#emptyState),
+      createBox("search input-row", this.#filter.element, this.#unreadButton),
+      createBox(
+        "sidebar-list",
+        this.#list,
+        this.#emptyState,
+        this.#allReadNote,
+        this.#results.element,
+      ),
       status,
     );
   }
@@ -95,8 +125,16 @@ export class Sidebar {
     const { conversations, health, identity, isRevoked } = this.#store;
     this.#openId = openId;
     this.#filter.setNames(conversations.map(({ title }) => title));
-    const matches = conversations.filter(({ title }) => this.#filter.isMatch(title));
+    // The open conversation must not vanish while the user reads it.
+    const listed = conversations.filter(
+      (it) => !this.#showsOnlyUnread || needsAttention(it) || it.id === openId,
+    );
+    const matches = listed.filter(({ title }) => this.#filter.isMatch(title));
+    this.#unreadButton.ariaPressed = String(this.#showsOnlyUnread);
+    this.#allReadNote.hidden = listed.length > 0 || conversations.length === 0;
+    this.#announceButton.hidden = conversations.length === 0;
     this.#entries.update(matches.map((conversation) => this.#buildEntry(conversation)));
+    this.#results.update();
     this.#emptyState.hidden = conversations.length > 0 || isRevoked;
     this.#newButton.hidden = isRevoked;
     this.#account.update([{ key: identity?.user_id ?? "", name: identity?.name ?? "" }]);
@@ -127,6 +165,8 @@ export class Sidebar {
       urgentCount,
       unreadCount,
       isOpen: id === this.#openId,
+      isPinned: conversation.isPinned,
+      isMuted: conversation.isMuted,
     };
   }
 
@@ -144,6 +184,19 @@ export class Sidebar {
     if (lastMessage.author_user_id === this.#store.ownUserId) return { author: "You", text };
     return isDirect ? { text } : { author: lastMessage.author_name.split(" ")[0], text };
   }
+}
+
+/** @param {Conversation} conversation */
+function needsAttention({ unreadCount, urgentCount, isMuted }) {
+  return urgentCount > 0 || (unreadCount > 0 && !isMuted);
+}
+
+/**
+ * @param {"pinned" | "muted"} icon
+ * @param {string} label
+ */
+function createFlag(icon, label) {
+  return createElement("span", { role: "img", ariaLabel: label, title: label }, createIcon(icon));
 }
 
 /** @param {Conversation} conversation */
@@ -167,7 +220,13 @@ function renderEntry(entry) {
     { href: `#${key}`, className: "conversation-link", ariaCurrent: entry.isOpen ? "page" : null },
     createAvatar(entry.avatarId, title, !entry.isDirect),
     createText("conversation-title", title),
-    createElement("span", { className: "conversation-time" }, entry.time),
+    createElement(
+      "span",
+      { className: "conversation-time" },
+      entry.isMuted && createFlag("muted", "Muted"),
+      entry.isPinned && createFlag("pinned", "Pinned"),
+      entry.time,
+    ),
     createElement(
       "span",
       { className: "conversation-preview" },
@@ -184,7 +243,8 @@ function renderEntry(entry) {
     ),
     unreadCount > 0 && badge,
   );
-  link.classList.toggle("is-unread", unreadCount > 0);
+  link.classList.toggle("is-unread", unreadCount > 0 && !entry.isMuted);
+  link.classList.toggle("is-muted", entry.isMuted && urgentCount === 0);
   link.classList.toggle("is-urgent", urgentCount > 0);
   return createElement("li", {}, link);
 }

@@ -20,6 +20,7 @@ import { createButton, createIconButton } from "./widgets.js";
 const PREFETCH_ROW_COUNT = WINDOW_RADIUS / 2;
 /** A row of which only the padding is on the screen has not been seen. */
 const SEEN_INSET_PX = 32;
+const MAX_NOTE_CHANGE_COUNT = 4;
 
 export class Timeline {
   #store;
@@ -101,8 +102,12 @@ export class Timeline {
     if (message && isFirstUnread) this.#builder.dividerId = message.event_id;
     if (message && isHighlighted) this.#builder.expand([message]);
     const rows = this.#builder.listRows();
-    this.#emptyNote.hidden = rows.keys.length > 0;
-    if (rows.keys.length === 0) {
+    const { window, drafts, changes } = this.#thread;
+    // The note would cover a long list of changes.
+    const isEmpty =
+      window.messages.length + drafts.length === 0 && changes.length <= MAX_NOTE_CHANGE_COUNT;
+    this.#emptyNote.hidden = !isEmpty;
+    if (isEmpty) {
       const summary = describeEmptyConversation(this.#store, this.#thread.conversation);
       this.#emptyNote.textContent = `${summary}. A new member cannot read earlier messages.`;
     }

@@ -90,15 +90,16 @@ export class UrgentBar {
  * @param {Message} message
  */
 function describeMark(store, message) {
-  const { group_id, event_id, sent_at_ms } = message;
+  const { group_id, event_id, sequence, edit } = message;
   const conversation = store.findConversation(group_id);
   return {
     key: event_id,
-    message: { group_id, event_id },
+    message: { group_id, event_id, sequence, edit },
+    isEdited: !!edit,
     summary: summarizeMessage(message),
     author: formatAuthor(message, conversation?.members ?? []),
     title: conversation && !conversation.isDirect ? conversation.title : "",
-    time: formatTimeOrDay(sent_at_ms),
+    time: formatTimeOrDay((edit ?? message).sent_at_ms),
   };
 }
 
@@ -106,9 +107,14 @@ function describeMark(store, message) {
  * @param {Mark} mark
  * @param {() => void} showMessage
  */
-function createMarkButton({ summary, author, title, time }, showMessage) {
+function createMarkButton({ summary, author, title, time, isEdited }, showMessage) {
   const names = [author, title].filter(Boolean).flatMap((name) => [" · ", createText("", name)]);
-  const origin = createElement("span", {}, `Urgent · ${time}`, ...names);
+  const origin = createElement(
+    "span",
+    {},
+    `${isEdited ? "Corrected" : "Urgent"} · ${time}`,
+    ...names,
+  );
   const button = createButton("", showMessage, { className: "urgent-link" });
   button.append(createIcon("alert"), createLines(createText("", summary), origin));
   return button;

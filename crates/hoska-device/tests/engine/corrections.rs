@@ -1,0 +1,252 @@
+//! Edits and retractions: who can make and read them, and that arrival order has no effect.
+
+use hoska_device::Error;
+use hoska_device::model::*;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::support::*;
+
+fn create_members<const N: usize>(names: [&str; N]) -> ([Peer; N], GroupId) {
+    let mut peers = names.map(Peer::create_user);
+    let (creator, others) = peers.split_first_mut().unwrap();
+    let group = creator.create_group_with(&mut Vec::from_iter(others));
+    (peers, group)
+}
+
+fn send_urgent(peer: &mut Peer, group: GroupId, text: &str) -> EventId {
+    peer.send(group, NewMessage { urgent: true, ..build_message(text) })
+}
+
+fn list_urgent_texts(peer: &mut Peer, group: GroupId) -> Vec<String> {
+    let list = peer.list_urgent_messages(None, 100).unwrap();
+    assert_eq!(list.count, list.messages.len() as u64);
+    assert_eq!(list.count, peer.get_group_summary(group).unwrap().urgent_count);
+    Vec::from_iter(list.messages.into_iter().map(|it| it.message.text.unwrap()))
+}
+
+fn is_not_permitted<T>(result: Result<T, Error>) -> bool {
+    matches!(result, Err(Error::NotPermitted(_)))
+}
+
+#[test]
+fn dismissed_correction_never_shows_the_old_text_again() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let id = send_urgent(&mut ana, group, "14 School Road");
+    bao.pull(&mut ana);
+    ana.pull(&mut bao);
+    assert_eq!(ana.get_message(group, id).unwrap().acknowledged_by.len(), 1);
+    let seen_sequence = bao.get_feed_sequence();
+
+    ana.edit_message(group, id, "41 School Road".into()).unwrap();
+    bao.pull(&mut ana);
+    assert!(ana.get_message(group, id).unwrap().acknowledged_by.is_empty());
+    assert!(!ana.list_recipients(group, id).unwrap()[0].is_acknowledged);
+    ana.pull(&mut bao);
+    assert!(ana.list_recipients(group, id).unwrap()[0].is_acknowledged);
+    assert_eq!(list_urgent_texts(&mut bao, group), ["41 School Road"]);
+    bao.dismiss_seen_urgent_marks(&[id], Some(seen_sequence)).unwrap();
+    assert_eq!(list_urgent_texts(&mut bao, group), ["41 School Road"]);
+    assert!(bao.get_message(group, id).unwrap().has_urgent_mark);
+    bao.dismiss_urgent_marks(&[id]).unwrap();
+    assert!(list_urgent_texts(&mut bao, group).is_empty());
+    assert_eq!(bao.get_texts(group), ["41 School Road"]);
+    assert_eq!(bao.get_group_summary(group).unwrap().unread_count, 1);
+
+    ana.edit_message(group, id, "41 School Lane".into()).unwrap();
+    bao.pull(&mut ana);
+    assert_eq!(list_urgent_texts(&mut bao, group), ["41 School Lane"]);
+    ana.retract_message(group, id).unwrap();
+    bao.pull(&mut ana);
+    assert!(list_urgent_texts(&mut bao, group).is_empty());
+    let is_correction =
+        |it: &FeedEntry| (it.kind, it.target_event_id) == (EventKind::Correction, Some(id));
+    assert_eq!(bao.count_feed_entries(is_correction), 3);
+    assert_eq!(bao.count_feed_entries(|it| it.kind == EventKind::Message), 1);
+}
+
+#[test]
+fn only_those_who_have_both_keys_read_an_edit() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    let id = send_urgent(&mut ana, group, "old address");
+    cleo.pull(&mut ana);
+    let mut dev = Peer::create_user("dev");
+    ana.add_members(group, &[dev.get_contact()], Role::Member).unwrap();
+    ana.remove(group, &mut cleo);
+    let operation_id = ana.edit_message(group, id, "new address".into()).unwrap();
+    [&mut bao, &mut cleo, &mut dev].into_iter().for_each(|peer| peer.pull(&mut ana));
+
+    assert_eq!(bao.get_texts(group), ["new address"]);
+    assert_eq!(cleo.get_texts(group), ["old address"]);
+    assert!(dev.get_messages(group).is_empty() && list_urgent_texts(&mut dev, group).is_empty());
+    assert!(dev.search("address").is_empty());
+    let edit_id = ana.get_operation(operation_id).unwrap().event_id.unwrap();
+    assert_eq!(dev.get_event_state(edit_id).unwrap(), EventState::Applied);
+    assert!(matches!(dev.get_message(group, edit_id), Err(Error::NotFound { .. })));
+    let recipients = ana.list_recipients(group, id).unwrap();
+    assert_eq!(Vec::from_iter(recipients.iter().map(|it| &it.name)), ["bao"]);
+}
+
+#[test]
+fn others_cannot_edit_and_only_admins_retract() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    let id = bao.send_text(group, "rumor");
+    [&mut ana, &mut cleo].into_iter().for_each(|peer| peer.pull(&mut bao));
+    assert!(is_not_permitted(ana.edit_message(group, id, "fact".into())));
+    assert!(is_not_permitted(cleo.retract_message(group, id)));
+    for text in [" \n".to_owned(), "x".repeat(MAX_TEXT_LENGTH + 1)] {
+        assert!(matches!(bao.edit_message(group, id, text), Err(Error::InvalidArgument { .. })));
+    }
+    let queued_id = bao.edit_message(group, id, "concurrent edit".into()).unwrap();
+    assert!(is_not_permitted(bao.edit_operation(queued_id, None)));
+    cleo.send(group, NewMessage { parent: Some(id), ..build_message("reply") });
+    ana.retract_message(group, id).unwrap();
+    ana.pull(&mut bao);
+    ana.pull(&mut cleo);
+
+    let mut sibling = ana.link_sibling("sibling");
+    for _ in 0..3 {
+        sibling.pull(&mut ana);
+        ana.pull(&mut sibling);
+    }
+    bao.pull(&mut ana);
+    for peer in [&mut ana, &mut sibling, &mut bao] {
+        let [retracted, reply] = &peer.get_messages(group)[..] else { panic!("expected two") };
+        assert_eq!((&retracted.text, &retracted.edit), (&None, &None));
+        assert_eq!(retracted.retraction.as_ref().unwrap().name, "ana");
+        assert_eq!((reply.text.as_deref(), reply.parent), (Some("reply"), Some(id)));
+    }
+    assert!(is_not_permitted(bao.edit_message(group, id, "again".into())));
+}
+
+#[test]
+fn corrections_after_a_removal_do_not_count_in_either_order() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    ana.set_role(group, bao.get_user_id(), Role::Admin).unwrap();
+    let alarm_id = send_urgent(&mut ana, group, "evacuate");
+    bao.pull(&mut ana);
+    let own_id = bao.send_text(group, "on duty");
+    ana.pull(&mut bao);
+    ana.remove(group, &mut bao);
+    ana.finish_sync(group);
+    bao.retract_message(group, alarm_id).unwrap();
+    bao.edit_message(group, own_id, "forged".into()).unwrap();
+
+    cleo.pull(&mut bao);
+    assert_eq!(cleo.get_texts(group), ["forged"]);
+    cleo.pull(&mut ana);
+    ana.pull(&mut bao);
+    assert_eq!(list_urgent_texts(&mut cleo, group), ["evacuate"]);
+    for peer in [&mut ana, &mut cleo] {
+        assert_eq!(peer.get_texts(group), ["evacuate", "on duty"]);
+        assert_eq!((peer.search("duty").len(), peer.search("forged").len()), (1, 0));
+    }
+}
+
+#[test]
+fn demotion_keeps_earlier_retractions_and_fails_queued_ones() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let bao_id = bao.get_user_id();
+    ana.set_role(group, bao_id, Role::Admin).unwrap();
+    let ids = ["first", "second"].map(|text| ana.send_text(group, text));
+    bao.pull(&mut ana);
+    bao.retract_message(group, ids[0]).unwrap();
+    ana.pull(&mut bao);
+    let queued_id = bao.retract_message(group, ids[1]).unwrap();
+    bao.queue_draft(group, build_message("later"));
+    ana.set_role(group, bao_id, Role::Member).unwrap();
+    bao.pull(&mut ana);
+    ana.pull(&mut bao);
+
+    assert_eq!(bao.get_operation(queued_id).unwrap().state, OperationState::Failed);
+    assert_eq!(ana.get_texts(group), ["second", "later"]);
+}
+
+#[test]
+fn retraction_erases_the_file_from_the_store() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let bytes = Vec::from_iter(StdRng::seed_from_u64(0).random_iter::<u8>().take(2 << 20));
+    let file = NewFile { name: "list".into(), media_type: "a/b".into(), bytes: bytes.into() };
+    ana.send_original_file(group, build_message("patients"), file).unwrap();
+    let envelopes = ana.export();
+    let chunk = envelopes.iter().find(|it| it.bytes().len() > 16_000).unwrap().clone();
+    bao.deliver(envelopes);
+    let id = bao.get_messages(group)[0].event_id;
+    let has_chunk = |peer: &Peer| {
+        let files = peer.directory.path().read_dir().unwrap();
+        let mut contents = files.map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
+        contents.any(|it| it.windows(32).any(|part| *part == chunk.bytes()[8000..8032]))
+    };
+    assert!(has_chunk(&bao));
+
+    ana.retract_message(group, id).unwrap();
+    bao.pull(&mut ana);
+    let mut bao = bao.restart("restarted");
+    [&mut ana, &mut bao].into_iter().for_each(|peer| peer.finish_idle_work());
+    assert!(!has_chunk(&bao) && bao.get_store_size().unwrap() < 1 << 20);
+    assert!(matches!(bao.read_attachment(group, id), Err(Error::NotFound { .. })));
+    assert_eq!(bao.get_message(group, id).unwrap().attachment, None);
+    assert!(has_chunk(&ana), "the send could never be saved without its chunks");
+}
+
+/// Everything that a reader sees of the messages, without what depends on its own feed.
+fn describe_state(peer: &mut Peer, group: GroupId) -> String {
+    let messages = Vec::from_iter(peer.get_messages(group).into_iter().map(|it| {
+        let [edit, retraction] = [it.edit, it.retraction].map(|it| Some(it?.event_id));
+        (it.event_id, it.text, edit, retraction, it.after_removal, it.is_unread, it.has_urgent_mark)
+    }));
+    let mut lists = [peer.search("text"), list_urgent_texts(peer, group)];
+    lists.iter_mut().for_each(|texts| texts.sort());
+    let mut shown = Vec::from_iter(messages.iter().filter_map(|message| message.1.clone()));
+    shown.sort();
+    assert_eq!(lists[0], shown);
+    format!("{messages:#?} {lists:?} {}", peer.get_group_summary(group).unwrap().unread_count)
+}
+
+#[test]
+fn random_corrections_converge_in_any_arrival_order() {
+    let (mut edit_count, mut retraction_count) = (0, 0);
+    for seed in 0..12 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut peers, group) = create_members(["ana", "bao", "cleo", "reader"]);
+        let user_ids = peers.each_mut().map(Peer::get_user_id);
+        peers[0].set_role(group, user_ids[1], Role::Admin).unwrap();
+        for step in 0..60 {
+            let (index, text) = (rng.random_range(0..3), format!("text {step}"));
+            let events = peers[rng.random_range(0..3)].export();
+            let peer = &mut peers[index];
+            let target = peer.get_messages(group).choose(rng).map(|message| message.event_id);
+            // The rules refuse many of these calls.
+            match (rng.random_range(0..20), target) {
+                (0..5, _) => peer.deliver(events),
+                (5..12, Some(id)) => _ = peer.edit_message(group, id, text),
+                (12..14, Some(id)) => _ = peer.retract_message(group, id),
+                (14, _) if step > 30 => _ = peer.remove_member(group, user_ids[1 + step % 2], None),
+                (15, _) if step > 20 => _ = peer.set_role(group, user_ids[1], Role::Member),
+                (_, parent) => {
+                    let message =
+                        NewMessage { urgent: rng.random(), parent, ..build_message(&text) };
+                    _ = peer.send_messages(group, vec![message]);
+                }
+            }
+        }
+        let mut events = Vec::from_iter(peers[..3].iter_mut().flat_map(Peer::export));
+        events.sort_by_key(|event| event.id());
+        events.dedup_by_key(|event| event.id());
+        let states = [1, 7, usize::MAX].map(|batch_length| {
+            let mut reader = peers[3].open_snapshot("snapshot");
+            events.shuffle(rng);
+            for batch in events.chunks(batch_length) {
+                reader.deliver(batch.to_vec());
+                reader.finish_idle_work();
+            }
+            let messages = reader.get_messages(group);
+            edit_count += messages.iter().filter(|it| it.edit.is_some()).count();
+            retraction_count += messages.iter().filter(|it| it.retraction.is_some()).count();
+            describe_state(&mut reader, group)
+        });
+        assert!(states.iter().all(|state| *state == states[0]), "seed {seed}: {states:#?}");
+    }
+    assert!(edit_count > 50 && retraction_count > 50, "{edit_count} and {retraction_count}");
+}

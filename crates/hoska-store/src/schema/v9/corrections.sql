@@ -1,0 +1,32 @@
+-- Version 9: edits, retractions and the search index.
+
+-- The applied corrections, whether or not they count. That is decided when their target is read.
+CREATE TABLE corrections (
+    sequence      INTEGER PRIMARY KEY,
+    id            BLOB NOT NULL UNIQUE,
+    topic         BLOB NOT NULL,
+    target        BLOB NOT NULL,
+    user          BLOB NOT NULL,
+    is_admin      INTEGER NOT NULL,  -- in the view of its key
+    is_retraction INTEGER NOT NULL,
+    epoch         INTEGER NOT NULL,
+    counter       INTEGER NOT NULL
+) STRICT;
+CREATE INDEX corrections_by_target ON corrections (target);
+
+-- The targets of retractions, until any file of theirs is erased.
+CREATE TABLE pending_erasures (
+    target BLOB NOT NULL,
+    topic  BLOB NOT NULL,
+    PRIMARY KEY (target, topic)
+) STRICT, WITHOUT ROWID;
+
+-- A row has the filters of the feed entries above the previous row's last_sequence.
+CREATE TABLE search_blocks (
+    last_sequence INTEGER PRIMARY KEY,
+    filters       BLOB NOT NULL
+) STRICT;
+
+-- A draft ends with its correction. The zero byte encodes None.
+UPDATE operations SET draft = CAST(draft || x'00' AS BLOB) WHERE draft IS NOT NULL;
+UPDATE draft_totals SET byte_count = byte_count + draft_count;

@@ -1,0 +1,130 @@
+/** @file Search, edits, retractions and the record, between devices that use real relays. */
+
+import assert from "node:assert/strict";
+import {
+  buildTexts,
+  chooseMessageAction,
+  clickButton,
+  findRow,
+  openConversationPage,
+  waitUntilVisible,
+} from "./support/actions.js";
+import { testEachScreen } from "./support/fixture.js";
+
+testEachScreen("a search finds any script, and jumps to its hit", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const texts = ["48 Willow Crescent <b>", "نلتقي بالمَدْرَسَةِ غداً", "৪১ নম্বর স্কুলের সামনে"];
+  await amina.sendTexts(groupId, [
+    ...buildTexts("early", 200),
+    ...texts,
+    ...buildTexts("late", 400),
+  ]);
+  await bao.waitForUnreadCount(groupId, 603);
+  const page = await fixture.openPage(bao);
+  const results = page.getByRole("region", { name: "Search results" });
+  const search = (/** @type {string} */ text) => page.getByRole("searchbox").fill(text);
+
+  for (const [query, match] of [
+    ["مدرسه", "مَدْرَسَةِ"],
+    ["স্কুল 41", "৪১"],
+    ["willow", "Willow"],
+  ]) {
+    await search(query);
+    await results.locator("mark").getByText(match, { exact: true }).waitFor();
+  }
+  await search("x".repeat(2000));
+  await results.getByText("exceeds the limit").waitFor();
+  await search("late");
+  await clickButton(page, "Show more");
+  await results.getByRole("listitem").nth(99).waitFor();
+
+  await search("willow");
+  await results.getByText(texts[0]).waitFor();
+  const { event_id } = (await bao.listMessages(groupId))[200];
+  await amina.call("POST", `groups/${groupId}/messages/${event_id}/edit`, { text: "48 Oak Lane" });
+  await results.getByText("No message has these words.").waitFor();
+  await search("oak");
+  await results.getByRole("button", { name: "48 Oak Lane" }).click();
+  await waitUntilVisible(page, "48 Oak Lane");
+});
+
+testEachScreen("the urgent bar follows an edit, and an admin retracts", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const [admin, author] = await Promise.all(
+    [amina, bao].map((it) => openConversationPage(fixture, it)),
+  );
+  const bar = admin.locator(".urgent-bar");
+  await bao.sendMessage(groupId, { text: "14 School Road", urgent: true });
+  await bar.getByText("14 School Road").waitFor();
+  const [{ event_id: parent }] = await amina.listMessages(groupId);
+  await amina.sendMessage(groupId, { text: "On my way", parent });
+  await clickButton(admin, "Dismiss");
+  await bar.waitFor({ state: "hidden" });
+
+  await chooseMessageAction(author, "14 School Road", "Edit");
+  await author.getByRole("textbox", { name: "Text" }).fill(" ");
+  await clickButton(author, "Save");
+  await author.getByRole("dialog").getByText("blank").waitFor();
+  await author.getByRole("textbox", { name: "Text" }).fill("41 School Road");
+  await clickButton(author, "Save");
+  await bar.getByText("41 School Road").waitFor();
+  await findRow(admin, "41 School Road").getByText("Edited").waitFor();
+  await findRow(admin, "On my way").getByText("41 School Road").waitFor();
+  await clickButton(admin, "Dismiss");
+  await bar.waitFor({ state: "hidden" });
+  assert.equal(await admin.getByText("14 School Road").count(), 0);
+
+  await findRow(author, "On my way").getByRole("button", { name: "More" }).click();
+  await author.getByRole("button", { name: "Forward" }).waitFor();
+  assert.equal(await author.getByRole("button", { name: /Edit|Retract/ }).count(), 0);
+  await clickButton(author, "Close");
+  await chooseMessageAction(admin, "41 School Road", "Retract");
+  await clickButton(admin, "Retract");
+  await author.getByText("Retracted by the admin Amina").waitFor();
+  await findRow(author, "On my way").getByText("Retracted message").waitFor();
+  assert.equal(await author.getByText("School Road").count(), 0);
+});
+
+testEachScreen("an offline edit is queued, and can be cancelled", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startGroup();
+  await amina.sendTexts(groupId, ["Noon"]);
+  await bao.importFrom(amina);
+  const page = await openConversationPage(fixture, amina);
+  await chooseMessageAction(page, "Noon", "Edit");
+  await page.getByRole("textbox", { name: "Text" }).fill("Dusk");
+  await clickButton(page, "Save");
+  await findRow(page, "Dusk").getByText("Queued").waitFor();
+  await findRow(page, "Dusk").getByRole("button", { name: "Cancel" }).click();
+  await findRow(page, "Dusk").waitFor({ state: "detached" });
+  await findRow(page, "Noon").waitFor();
+});
+
+testEachScreen("the timeline and the log show who changed the group", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const carlos = await fixture.startDevice("<i>Carlos</i>");
+  const { contact } = await carlos.getIdentity();
+  const page = await openConversationPage(fixture, bao);
+  await amina.sendTexts(groupId, ["=1+1"]);
+  await amina.call("POST", `groups/${groupId}/members`, { contacts: [contact], role: "admin" });
+  await amina.call("PUT", `groups/${groupId}/name`, { name: "Flood" });
+  await amina.sendTexts(groupId, ["Welcome"]);
+  await findRow(page, "Welcome").waitFor();
+  await amina.removeMember(groupId, carlos);
+  await page.getByText("Amina removed").waitFor();
+  assert.deepEqual(await page.locator(".row :is(.change, .text)").allTextContents(), [
+    "Amina created the group Water",
+    "Amina added you",
+    "=1+1",
+    "Amina added <i>Carlos</i>",
+    "Amina gave the admin role to <i>Carlos</i>",
+    "Amina renamed the group to Flood",
+    "Welcome",
+    "Amina removed <i>Carlos</i>",
+  ]);
+
+  await clickButton(page, "Conversation options");
+  const saveLog = async (/** @type {string} */ name) =>
+    `${await fixture.saveDownload(page.getByRole("button", { name }))}`;
+  assert.match(await saveLog("As a page"), /removed \w+ &lt;i&gt;Carlos.*End of the log/s);
+  assert.match(await saveLog("As a spreadsheet"), /"'=1\+1".*renamed.*Welcome/s);
+});

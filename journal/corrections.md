@@ -1,0 +1,31 @@
+# Edits and retractions
+
+## Problem
+
+A wrong address in an urgent message must be correctable. A correction must give the same result on every device in any arrival order, show no text to somebody who could not read the original,
+and add no rule of membership.
+
+## Who reads an edit
+
+| Option | Flaw |
+|---|---|
+| Seal it under the target's key | A member who was removed since reads it, and its author could not be told from a backdating one. |
+| Seal it under the current key | A joiner learns the text of a message from before its admission. |
+| Both: an ordinary message whose text is encrypted again under the target's key | Chosen. A joiner learns only that a message was edited, and the new length. |
+
+A correction is an ordinary message, so the permits, chains, cutoffs and `after_removal` apply unchanged. A marked correction does not count.
+Its target is no dependency: a joiner can never apply that, and retention can delete it. A table maps targets to corrections, and a read evaluates them.
+Nothing is overwritten, so the arrival order cannot matter.
+
+## An admin's authority
+
+"Is an admin now" would undo every retraction when its admin resigns. The rule instead asks for the role in the view of the retraction's key, which is the same on every device.
+That key must be or follow the target's, so a demoted admin cannot use an old key against later messages. It can still retract those from its time as an admin.
+
+Two things can change the answer later: an exclusion can mark the retraction, or void the grant of the role. No moment exists after which neither can arrive.
+So no erasure is final. Relays keep their copies, and a device fetches what it has erased if the retraction stops counting.
+
+## Erasure
+
+A retraction hides its target at once. An idle device then prunes the chunks of a file to their headers, as `hoska delete` does, so the sync digests do not change.
+It waits until relays have them.
