@@ -143,6 +143,9 @@ Each file records one decision or investigation: the problem, the options with t
 - [uplink-congestion.md](uplink-congestion.md): Sharing a relay's uplink
 - [user-expectations.md](user-expectations.md): Checks of what users expect
 - [web-and-bindings.md](web-and-bindings.md): Shipping a web client and bindings from one Cargo build
+- [web-push.md](web-push.md): Web Push
 - [web-state-in-the-device.md](web-state-in-the-device.md): The web client keeps no state of its own
 - [web-timeline.md](web-timeline.md): The web client's timeline: long histories and late arrivals
+- [websockets.md](websockets.md): WebSockets
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time goes
+- [windows.md](windows.md): The device on Windows

@@ -15,4 +15,13 @@ system call for it. Everything else runs on the handshake threads, which have a 
 
 A relay that the device has left gets no more renewals, and cannot tell that from a closed app. The doubling interval bounds its ordinary pushes at 14 in the 30 days of a subscription.
 
-The tests use push services on loopback. No vendor's service has been contacted, and the cost with many subscriptions is unmeasured.
+The tests use push services on loopback. No vendor's service has been contacted.
+
+One relay of a debug build, with subscriptions of ten topics that all share one group, and a push service over plain HTTP (single runs at a load of 100 on 32 cores):
+
+| Subscriptions | Start | Memory | First and last push after a message | CPU time | `hoska send --wait`, median of 21, before and during the pushes |
+|---|---|---|---|---|---|
+| 100 | 0.1 s | 3.5 MB | 4.1 s, 4.2 s | 0.2 s | 20 ms, 23 ms |
+| 20,000 | 2.7 s | 61 MB | 4.2 s, 40 s | 17 s | 26 ms, 27 ms |
+
+The 64 requests per tick allow 640 pushes/s. Each opens a connection, so a distant service with its three round trips allows fewer; reusing connections is the next gain.

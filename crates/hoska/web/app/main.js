@@ -10,6 +10,7 @@ import { createAccountButtons } from "./account.js";
 import { AppApi } from "./app-api.js";
 import { DeviceConnection } from "./connection.js";
 import { createPersistenceBar, waitForPersistence } from "./persistence.js";
+import { startPush } from "./push.js";
 import { runSetup } from "./setup.js";
 import { claimVersion, createUpdateBar, installFiles } from "./versions.js";
 
@@ -43,7 +44,7 @@ async function startApp() {
     await runSetup(api);
   }
   store.extraBars.push(createPersistenceBar());
-  store.extraAccountButtons.push(...createAccountButtons(api));
+  store.extraAccountButtons.push(startPush(store, registration), ...createAccountButtons(api));
   navigator.serviceWorker.onmessage = ({ data }) => {
     if (data.type === "open" && data.groupId) location.hash = data.groupId;
   };

@@ -46,12 +46,25 @@ async function openConversation(groupId) {
   return client.focus();
 }
 
+/** Browsers end a subscription whose pushes show nothing, so an open app gets it too. */
+function showPush(isUrgent) {
+  return self.registration.showNotification("Hoska", {
+    body: isUrgent ? "Urgent message" : "New messages",
+    tag: `push ${isUrgent}`,
+    icon: "icon.svg",
+    silent: !isUrgent,
+    renotify: isUrgent,
+    requireInteraction: isUrgent,
+  });
+}
+
 addEventListener("install", (event) => event.waitUntil(storeFiles()));
 addEventListener("activate", (event) =>
   event.waitUntil(Promise.all([clients.claim(), deleteEarlierVersions()])),
 );
 addEventListener("fetch", (event) => event.respondWith(findResponse(event.request)));
 addEventListener("message", (event) => event.data === "activate" && skipWaiting());
+addEventListener("push", (event) => event.waitUntil(showPush(event.data?.text() === "urgent")));
 addEventListener("notificationclick", (event) => {
   event.notification.close();
   event.waitUntil(openConversation(event.notification.data?.groupId));

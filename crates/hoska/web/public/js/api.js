@@ -110,6 +110,11 @@ export class Api {
     return this.#requestJson("GET", "connectivity");
   }
 
+  /** @param {Record<string, string | undefined>} subscription */
+  async registerPush(subscription) {
+    await this.#request("PUT", "push-subscription", subscription);
+  }
+
   /** @returns {Promise<Model.Status>} */
   getStatus() {
     return this.#requestJson("GET", "status");

@@ -327,11 +327,18 @@ export class Network {
   networkFile = "";
 
   async start() {
-    this.directory = await mkdtemp(join(tmpdir(), "hoska-web-"));
+    this.directory ||= await mkdtemp(join(tmpdir(), "hoska-web-"));
     const directory = join(this.directory, "relays");
     const commandArguments = ["cluster", "up", "--data-dir", directory, "--relays", "3"];
     const manifest = await this.#cluster.start(commandArguments, join(directory, "cluster.json"));
     this.networkFile = manifest.network;
+    return manifest;
+  }
+
+  /** @param {string} text What to append to each `relay.toml` before a restart. */
+  async configureRelays(text) {
+    for (const { command } of (await this.start()).relays) await appendFile(command.at(-1), text);
+    await this.start();
   }
 
   async stop() {
