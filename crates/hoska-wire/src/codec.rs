@@ -33,7 +33,8 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // Most values are short, and would otherwise grow the buffer three or four times.
+    let mut buffer = Vec::with_capacity(64);
     encode_into(value, &mut buffer);
     buffer
 }

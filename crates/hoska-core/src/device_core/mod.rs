@@ -178,7 +178,12 @@ impl DeviceCore {
         let now = self.clock.get_time();
         match (input, &mut self.peers) {
             (Input::RelayConnected(id), _) => self.client.handle_connected(id, now),
-            (Input::Bytes(Remote::Relay, id, bytes), _) => self.client.handle_bytes(id, bytes, now),
+            (Input::Bytes(Remote::Relay, id, bytes), _) => {
+                self.client.handle_bytes(id, bytes, now);
+                if let Err(error) = self.engine.verify_ahead(self.client.get_arrivals()) {
+                    tracing::debug!(%error, "cannot verify messages before their commit");
+                }
+            }
             (Input::Closed(Remote::Relay, id, reason), _) => {
                 self.client.handle_closed(id, reason, now)
             }
@@ -371,9 +376,17 @@ impl DeviceCore {
     /// `start_sequence` is the end of the feed before the step of the relay protocol.
     fn finish_iteration(&mut self, start_sequence: Sequence) {
         let needs_step = self.advance_wrap_audit() | self.update_peers(start_sequence);
+        // New messages are shown first, and the next iteration follows at once.
+        if self.engine.may_need_checkpoint()
+            && self.engine.get_feed_sequence() == self.reported_sequence
+            && let Err(error) = self.engine.run_due_checkpoint()
+        {
+            tracing::debug!(%error, "cannot make a checkpoint between commits");
+        }
         self.report_progress(self.clock.get_time());
         self.idle_schedule.run_step(&mut self.engine, self.clock.get_time());
         let deadlines = [
+            self.engine.may_need_checkpoint().then_some(Time::ZERO),
             needs_step.then_some(Time::ZERO),
             self.client.get_deadline(),
             self.peers.as_ref().and_then(Peers::get_deadline),

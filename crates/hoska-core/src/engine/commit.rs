@@ -80,7 +80,9 @@ impl Engine {
             && self.gate.get_counts().pending == 0
             && envelopes.iter().all(is_message);
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
+        let read_ahead = std::mem::take(&mut self.read_ahead);
         self.transact_with_record(record, |transaction| {
+            transaction.verifier.read_ahead = read_ahead;
             transaction.priority = priority;
             reviews::verify_imports(transaction, &envelopes)?;
             if !envelopes.iter().all(is_message) {
@@ -141,6 +143,21 @@ impl Engine {
                 .map_err(|error| self.sync_state.record_failure(error));
         }
         result.and(self.reserve.refill(&self.connection))
+    }
+
+    /// Returns whether [`Self::run_due_checkpoint`] may have work. It does no I/O.
+    pub(crate) fn may_need_checkpoint(&self) -> bool {
+        self.sync_state.has_wal_grown && self.connection.is_autocommit()
+    }
+
+    /// Makes the checkpoint that the next commit would, so that no message waits for it.
+    pub(crate) fn run_due_checkpoint(&mut self) -> Result<(), Error> {
+        self.sync_state.has_wal_grown = false;
+        if self.workload != Workload::Live || self.backup_source.is_in_use() {
+            return Ok(());
+        }
+        database::checkpoint_if_due(&self.connection)
+            .map_err(|error| self.sync_state.record_failure(error))
     }
 
     /// A `record` must have the envelopes that `operation` admits.
