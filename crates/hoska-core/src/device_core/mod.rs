@@ -103,7 +103,6 @@ impl DeviceCore {
         let mut client = Client::new(&engine, options.seed);
         client.set_offline(options.is_offline);
         client.set_low_power(options.is_low_power);
-        client.set_thread_pool(platform.get_thread_pool());
         engine.set_relays_unreachable(options.is_offline);
         Self {
             client,
