@@ -24,7 +24,7 @@ pub trait Platform: Send + Sync {
     /// Runs `task` every `interval` while the process runs, even while the device commits.
     fn start_periodic_task(&self, interval: Duration, task: PeriodicTask) -> io::Result<()>;
 
-    /// Returns the threads that may help with verification.
+    /// Returns the threads that may help with hashing and verification.
     fn get_thread_pool(&self) -> LazyPool;
 
     /// Returns the name of a registered SQLite VFS, which holds the databases. Once a sync of an open

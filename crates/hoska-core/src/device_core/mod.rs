@@ -103,6 +103,7 @@ impl DeviceCore {
         let mut client = Client::new(&engine, options.seed);
         client.set_offline(options.is_offline);
         client.set_low_power(options.is_low_power);
+        client.set_thread_pool(platform.get_thread_pool());
         engine.set_relays_unreachable(options.is_offline);
         Self {
             client,
@@ -177,12 +178,7 @@ impl DeviceCore {
         let now = self.clock.get_time();
         match (input, &mut self.peers) {
             (Input::RelayConnected(id), _) => self.client.handle_connected(id, now),
-            (Input::Bytes(Remote::Relay, id, bytes), _) => {
-                self.client.handle_bytes(id, bytes, now);
-                if let Err(error) = self.engine.verify_ahead(self.client.get_arrivals()) {
-                    tracing::debug!(%error, "cannot verify messages before their commit");
-                }
-            }
+            (Input::Bytes(Remote::Relay, id, bytes), _) => self.client.handle_bytes(id, bytes, now),
             (Input::Closed(Remote::Relay, id, reason), _) => {
                 self.client.handle_closed(id, reason, now)
             }

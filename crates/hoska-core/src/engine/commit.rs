@@ -80,9 +80,7 @@ impl Engine {
             && self.gate.get_counts().pending == 0
             && envelopes.iter().all(is_message);
         let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
-        let read_ahead = std::mem::take(&mut self.read_ahead);
         self.transact_with_record(record, |transaction| {
-            transaction.verifier.read_ahead = read_ahead;
             transaction.priority = priority;
             reviews::verify_imports(transaction, &envelopes)?;
             if !envelopes.iter().all(is_message) {

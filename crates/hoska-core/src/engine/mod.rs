@@ -22,7 +22,6 @@ pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 pub use self::transfer::ExportCursor;
 mod queries;
-mod read_ahead;
 mod search;
 mod staging;
 mod storage;
@@ -54,7 +53,6 @@ use self::group_commit::SyncState;
 use crate::arguments::{check_length, parse_recovery_key};
 use crate::environment::Environment;
 use crate::groups::GroupCaches;
-use crate::groups::verifier::ReadAhead;
 use crate::history::read_state;
 use crate::identity::expected_user::store_expected_user;
 use crate::identity::recovery;
@@ -89,7 +87,6 @@ pub struct Engine {
     memory: Memory,
     upload_state: UploadState,
     group_caches: GroupCaches,
-    read_ahead: ReadAhead,
     workload: Workload,
     /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
     user_reviews:
@@ -330,7 +327,6 @@ impl Engine {
             connection,
             backup_source: BackupSource::default(),
             directory: directory.clone(),
-            read_ahead: ReadAhead::default(),
             workload: Workload::Live,
             user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,

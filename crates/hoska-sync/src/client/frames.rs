@@ -31,11 +31,6 @@ impl Client {
         }
     }
 
-    /// Returns the events that the next step will commit, in the order of their arrival.
-    pub fn get_arrivals(&self) -> &[hoska_wire::Envelope] {
-        &self.arrivals
-    }
-
     fn handle_frame(&mut self, connection: ConnectionId, frame: RelayFrame, now: Time) {
         let Some(frame) = self.lookups.filter_frame(connection, frame, self.links.directory(), now)
         else {

@@ -47,6 +47,7 @@ use crate::subscriptions::Subscriptions;
 use crate::waits::Waits;
 use crate::{ConnectionId, Connectivity, STORE_RETRY_DELAY, Time, Transport};
 use hoska_base::Error;
+use hoska_base::thread_pool::LazyPool;
 
 /// Leaves time to catch up within ten seconds after space is freed.
 const STORAGE_FULL_BACKOFF: Backoff =
@@ -181,6 +182,11 @@ impl Client {
     /// Selects the low-power mode from the next step on.
     pub fn set_low_power(&mut self, is_low_power: bool) {
         self.links.is_low_power = is_low_power;
+    }
+
+    /// Lets `pool` help to parse large pages.
+    pub fn set_thread_pool(&mut self, pool: LazyPool) {
+        self.reconciler.thread_pool = pool;
     }
 
     /// Reports that the handshake of [`Transport::connect`] has completed.

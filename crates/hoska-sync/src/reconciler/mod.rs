@@ -42,6 +42,7 @@ use crate::store::{SyncStore, SyncTime, TopicInterest};
 use crate::work_table::{Limits, WorkTable};
 use crate::{ConnectionId, Time};
 use hoska_base::Error;
+use hoska_base::thread_pool::LazyPool;
 
 /// Every topic is compared after half to all of this time without any cause. That bounds the effect
 /// of a gap which both the checkpoints and the check of the live streams have missed.
@@ -91,6 +92,8 @@ pub(super) struct Response {
 
 pub(super) struct Reconciler {
     pub downloaded_count: u64,
+    /// Helps to parse large pages.
+    pub thread_pool: LazyPool,
     /// False if the replica downloads for itself, so that what it lacks is ignored.
     pub finds_surplus: bool,
     /// Whether only comparisons and control events are requested.
@@ -139,6 +142,7 @@ impl Reconciler {
     pub fn new(directory: Directory, max_request_count: usize, mut rng: StdRng) -> Self {
         Self {
             downloaded_count: 0,
+            thread_pool: LazyPool::default(),
             finds_surplus: true,
             is_paused: false,
             topology: Topology::new(directory, rng.random()),

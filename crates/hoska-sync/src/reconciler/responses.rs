@@ -16,6 +16,7 @@ use crate::path::Path;
 use crate::store::SyncStore;
 use crate::work_table::{Priority, Request, RequestKey};
 use hoska_base::Error;
+use hoska_base::thread_pool::LazyPool;
 
 /// A read may overlap the live deliveries by this many pages.
 const MAX_KNOWN_PAGES: u32 = 2;
@@ -52,7 +53,9 @@ impl Reconciler {
             let Some(request) = self.table.complete(key, length, now) else { return };
             return self.defer_answer(request.item, request.path, response, now);
         }
-        let Some(Page { envelopes, remainder }) = parse_page(&request.item, response.answer) else {
+        let Some(Page { envelopes, remainder }) =
+            parse_page(&request.item, response.answer, self.thread_pool)
+        else {
             return self.handle_refusal(key, &Refusal::Invalid(String::new()), now);
         };
         let length: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
@@ -235,13 +238,13 @@ impl Reconciler {
 }
 
 /// Returns `None` if no correct replica gives this answer.
-fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
+fn parse_page(task: &Task, answer: Answer, pool: LazyPool) -> Option<Page> {
     match (&task.work, answer) {
         (
             &Work::Read(Read { range, skip, is_listed: false, .. }),
             Answer::Read { envelopes, next },
         ) => {
-            let envelopes = parse_envelopes(&envelopes, task.topic)?;
+            let envelopes = parse_envelopes(&envelopes, task.topic, pool)?;
             let is_in_range = |envelope: &Envelope| {
                 let header = envelope.header();
                 header.class == range.class && (range.first..=range.last).contains(&header.epoch)
@@ -254,7 +257,7 @@ fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
             Work::Fetch(Fetch { ids, .. }) | Work::FetchWraps(ids),
             Answer::Fetch { envelopes, searched_count },
         ) => {
-            let mut envelopes = parse_envelopes(&envelopes, task.topic)?;
+            let mut envelopes = parse_envelopes(&envelopes, task.topic, pool)?;
             let (searched, unsearched) = (ids.split_at_checked(searched_count as usize))
                 .filter(|(searched, _)| !searched.is_empty())?;
             // A corrupt copy has another ID, so it is dropped and its event stays missing.
@@ -274,8 +277,9 @@ fn parse_page(task: &Task, answer: Answer) -> Option<Page> {
     }
 }
 
-fn parse_envelopes(page: &EnvelopeBatch, topic: Topic) -> Option<Vec<Envelope>> {
-    let parse =
-        |bytes: Bytes| Envelope::parse(bytes).ok().filter(|envelope| envelope.topic() == topic);
-    page.expand().ok()?.into_iter().map(parse).collect()
+fn parse_envelopes(page: &EnvelopeBatch, topic: Topic, pool: LazyPool) -> Option<Vec<Envelope>> {
+    let parse = |bytes: &Bytes| {
+        Envelope::parse(bytes.clone()).ok().filter(|envelope| envelope.topic() == topic)
+    };
+    pool.map_in_parallel(&page.expand().ok()?, parse).into_iter().collect()
 }
