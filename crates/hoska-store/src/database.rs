@@ -23,8 +23,6 @@ pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 pub const WAL_FILE_NAME: &str = "device.db-wal";
 const REWRITE_FILE_NAME: &str = "device.db-rewrite";
 const PAGE_SIZE: usize = 4096;
-/// Of the 256 pages of a live WAL, this leaves room for a send with the messages that it commits.
-const EARLY_CHECKPOINT_COUNT: i64 = 176;
 /// No statement is compiled twice. Values are always bound as parameters, so the program's source
 /// limits the number of statements, and the cache allocates only for those that have run.
 const STATEMENT_CACHE_CAPACITY: usize = usize::MAX;
@@ -261,18 +259,6 @@ pub fn truncate_wal(connection: &Connection) -> Result<(), Error> {
 pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
     // ALTER TABLE in a migration opens the temporary database, whose checkpoint would fail.
     run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint").map(drop)
-}
-
-/// Like [`checkpoint`], if a live commit could otherwise reach the limit of [`Workload::Live`].
-pub fn checkpoint_if_due(connection: &Connection) -> Result<(), Error> {
-    let mut statement = connection.prepare_cached("PRAGMA main.wal_checkpoint(NOOP)")?;
-    let (frame_count, copied_count): (i64, i64) =
-        statement.query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?;
-    if frame_count - copied_count >= EARLY_CHECKPOINT_COUNT {
-        checkpoint(connection)
-    } else {
-        Ok(())
-    }
 }
 
 /// Opens and locks one database of a store. The pragmas in `layout` run if it is empty.

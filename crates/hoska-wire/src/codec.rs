@@ -33,8 +33,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    // Most values are short, and would otherwise grow the buffer three or four times.
-    let mut buffer = Vec::with_capacity(64);
+    let mut buffer = Vec::new();
     encode_into(value, &mut buffer);
     buffer
 }

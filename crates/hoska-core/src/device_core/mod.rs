@@ -371,17 +371,9 @@ impl DeviceCore {
     /// `start_sequence` is the end of the feed before the step of the relay protocol.
     fn finish_iteration(&mut self, start_sequence: Sequence) {
         let needs_step = self.advance_wrap_audit() | self.update_peers(start_sequence);
-        // New messages are shown first, and the next iteration follows at once.
-        if self.engine.may_need_checkpoint()
-            && self.engine.get_feed_sequence() == self.reported_sequence
-            && let Err(error) = self.engine.run_due_checkpoint()
-        {
-            tracing::debug!(%error, "cannot make a checkpoint between commits");
-        }
         self.report_progress(self.clock.get_time());
         self.idle_schedule.run_step(&mut self.engine, self.clock.get_time());
         let deadlines = [
-            self.engine.may_need_checkpoint().then_some(Time::ZERO),
             needs_step.then_some(Time::ZERO),
             self.client.get_deadline(),
             self.peers.as_ref().and_then(Peers::get_deadline),

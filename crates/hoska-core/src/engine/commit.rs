@@ -143,21 +143,6 @@ impl Engine {
         result.and(self.reserve.refill(&self.connection))
     }
 
-    /// Returns whether [`Self::run_due_checkpoint`] may have work. It does no I/O.
-    pub(crate) fn may_need_checkpoint(&self) -> bool {
-        self.sync_state.has_wal_grown && self.connection.is_autocommit()
-    }
-
-    /// Makes the checkpoint that the next commit would, so that no message waits for it.
-    pub(crate) fn run_due_checkpoint(&mut self) -> Result<(), Error> {
-        self.sync_state.has_wal_grown = false;
-        if self.workload != Workload::Live || self.backup_source.is_in_use() {
-            return Ok(());
-        }
-        database::checkpoint_if_due(&self.connection)
-            .map_err(|error| self.sync_state.record_failure(error))
-    }
-
     /// A `record` must have the envelopes that `operation` admits.
     fn transact_with_record<T>(
         &mut self,

@@ -21,8 +21,6 @@ pub(crate) struct SyncState {
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
     has_failed: bool,
-    /// Whether a transaction has committed since the last check for a checkpoint.
-    pub has_wal_grown: bool,
     /// `None` while the store is being opened, or on a platform without a file system.
     pub marker: Option<Marker>,
 }
@@ -52,7 +50,7 @@ impl SyncState {
 
     /// Syncs a transaction that began in a group and has outlasted it, as one with a replay does.
     pub fn finish_commit(&mut self, connection: &Connection) -> Result<(), Error> {
-        (self.has_unsynced_commit, self.has_wal_grown) = (self.is_sync_disabled, true);
+        self.has_unsynced_commit = self.is_sync_disabled;
         self.update_marker(connection);
         if self.is_grouping { Ok(()) } else { self.sync_wal(connection) }
     }
