@@ -100,3 +100,17 @@ Catch-up misses its target: 96,300 events/s for 100,000 events, and 78,300 (71,6
 its target, with about half of the runs below it. The writer's phases add up to 9 µs and run one after another, and the
 verification threads are idle during the network and commit phases, a third of the time. Overlapping those needs a
 `Replica::receive` that returns before its commit, and a sync client that learns of the commit later. That was not built.
+
+## Verifying ahead made a catch-up slower
+
+`be336a09` passes a download's messages to the pool as their pages are parsed, so verification overlaps with reading. `a9b64b24` removes it. Events per second for 100,000 messages, alternating on idle machines, without LTO:
+
+| Build | Four cores | Beside it, without | Two cores | Without |
+|---|---|---|---|---|
+| Verifying ahead, three runs | 64,700 to 70,600 | 85,700 to 93,900 | | |
+| Also parsing on the writer, twelve and three runs | 53,800 to 77,700 | 65,500 to 83,900 | 59,400 to 65,100 | 52,900 to 57,000 |
+
+I took the first loss for parsing that queued behind verification on the pool. Removing that did not end it, and I have not profiled the second. Peak RSS rose by about 5 MiB.
+
+Pipelining cannot reach 150,000 events/s, which allows the writer 6.7 µs: its phases above take 9 µs without any wait. In a profile of a catch-up, the feed's insert is 30% of the writer's CPU time,
+reading and parsing 15%, the commit 12%, the rest of applying 13%, admission 10%, and flushing cached rows 4%. Nothing else has over 5%. The next step would be fewer B-tree operations per event, such as one feed row for a run of messages.
