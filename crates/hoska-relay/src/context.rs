@@ -13,6 +13,7 @@ use crate::config::Limits;
 use crate::edge::Quotas;
 use crate::endpoint::Time;
 use crate::fragments::FragmentCache;
+use crate::load::Load;
 use crate::metrics::Metrics;
 use crate::partition_set::PartitionSet;
 use crate::push::{MAX_QUEUED_REGISTRATIONS, PushInput};
@@ -53,6 +54,7 @@ pub(crate) struct Context {
     pub directory_agreement: Mutex<DirectoryAgreement>,
     /// The last directory version that the relay has tried to save, and whether a restart would have it.
     pub saved_directory: Mutex<(u64, bool)>,
+    pub load: Load,
     pub quotas: Quotas,
     pub fragments: FragmentCache,
     /// Set if the relay sends Web Push.
@@ -76,6 +78,7 @@ impl Context {
             directory_confirmation: Confirmation::Inherited.into(),
             directory_agreement: Mutex::default(),
             saved_directory: Mutex::default(),
+            load: Load::default(),
             quotas,
             fragments,
             push_queue: OnceLock::new(),

@@ -23,6 +23,7 @@ use crate::fragments::UploadKey;
 use crate::partition_set::PartitionSet;
 use crate::protocol::{
     CopyReport, PeerFrame, PeerRequestId, PullPriority, PullRequest, ReplicationFrame, Transfer,
+    UnconfirmedControl,
 };
 use crate::shares::Requester;
 use crate::store::ScrubCursor;
@@ -105,7 +106,7 @@ pub(crate) enum RouterInput {
     SendCopyReport(Peer, Box<CopyReport>),
     /// The new value of [`crate::protocol::Watermark::unconfirmed`] for one peer. It precedes the
     /// receipts of the events that have caused it.
-    UnconfirmedControl(Peer, PartitionSet),
+    UnconfirmedControl(Peer, Box<UnconfirmedControl>),
     /// Answers [`ReplicaInput::PullControl`]. With `is_complete`, the events are committed.
     ControlPulled {
         peer: Peer,

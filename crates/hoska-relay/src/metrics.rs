@@ -44,6 +44,8 @@ define_metrics! {
     fan_out_lag_seconds: Histogram = build_latency_histogram(),
     /// Requests of devices that were refused, by reason.
     refusals: Family<[(&'static str, &'static str); 1], Counter> = build_refusal_counters(),
+    /// 1 while requests are slow and a thread or the uplink is saturated.
+    overloaded: Gauge = Gauge::default(),
     /// Events queued for devices.
     deliveries: Counter = Counter::default(),
     /// Copies of events that were pushed to the edges of other relays.

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use crate::load::SATURATION_UTILIZATION;
+
 /// Bounds the factor of [`Pressure::scale_interval`] to about 1,000.
 const MAX_UTILIZATION: f64 = 0.97;
 /// That at half utilization.
 const TIMEOUT_ALLOWANCE: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT_ALLOWANCE: Duration = Duration::from_secs(2);
+pub(crate) const MAX_TIMEOUT_ALLOWANCE: Duration = Duration::from_secs(2);
+/// A mean wait for a core of this length counts as half utilization.
+const HALF_UTILIZATION_SCHEDULING_DELAY: Duration = Duration::from_millis(2);
 
 /// A lost packet is repeated after about three round trips through the queue.
 const SILENCE_QUEUE_COUNT: u32 = 4;
@@ -30,9 +34,21 @@ impl Pressure {
         Self { factor: (utilization / (1.0 - utilization)).powi(2), ..Self::default() }
     }
 
+    pub fn is_saturated(self) -> bool {
+        self.factor > Self::from_utilization(SATURATION_UTILIZATION).factor
+    }
+
     /// Adds the queue that most links to other relays have.
     pub fn with_queue_delay(self, queue_delay: Duration) -> Self {
         Self { queue_delay, ..self }
+    }
+
+    /// Adds the time for which a thread waits for a core. Each frame waits for it at both ends, and
+    /// the relay gains as much from a shared write as if its own thread were busy.
+    pub fn with_scheduling_delay(self, delay: Duration) -> Self {
+        let factor = delay.div_duration_f64(HALF_UTILIZATION_SCHEDULING_DELAY).powi(2);
+        let factor = factor.clamp(self.factor, Self::from_utilization(1.0).factor);
+        Self { factor, queue_delay: self.queue_delay + 2 * delay }
     }
 
     /// Returns how much longer a live relay can be silent. Each false suspicion makes devices probe

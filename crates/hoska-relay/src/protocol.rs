@@ -7,6 +7,7 @@ use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::envelope::Preamble;
 use hoska_wire::expiry::{ExpiredEpoch, Tombstone, TombstoneRange};
 use hoska_wire::frame::{EnvelopeBatch, Receipt, Refusal};
+use hoska_wire::placement::get_partition;
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Digest, Envelope, Epoch, EventId, Fingerprint, RelayId, Topic, WrapHint};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use crate::fragments::UploadKey;
 use crate::partition_set::PartitionSet;
 use crate::shares::Requester;
 use crate::store::{Bucket, IdPage, Listing};
+use crate::topic_filter::TopicFilter;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
 pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/8";
@@ -223,9 +225,27 @@ pub(crate) struct Watermark {
     pub directory_version: u64,
     /// The partitions that the sender is a replica of, but does not count in.
     pub ineligible: PartitionSet,
-    /// The partitions that both are replicas of, in which the sender may store control events that
-    /// the receiver has not confirmed.
-    pub unconfirmed: PartitionSet,
+    pub unconfirmed: UnconfirmedControl,
+}
+
+/// Where the sender may store control events that the receiver has not confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnconfirmedControl {
+    /// The partitions whose scan is not confirmed.
+    pub partitions: PartitionSet,
+    /// The topics that have changed since their scan.
+    pub topics: TopicFilter,
+}
+
+impl UnconfirmedControl {
+    /// Returns the value for a new link.
+    pub fn for_new_link() -> Self {
+        Self { partitions: PartitionSet::ALL, topics: TopicFilter::default() }
+    }
+
+    pub fn may_contain(&self, topic: &Topic) -> bool {
+        self.partitions.contains(get_partition(topic)) || self.topics.may_contain(topic)
+    }
 }
 
 /// The frames from which an edge issues leases. They keep their order on a link.
@@ -324,7 +344,7 @@ pub(crate) enum OfferScope {
     Bucket(Bucket),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OfferItem {
     pub topic: Topic,
     pub scope: OfferScope,
@@ -335,6 +355,9 @@ pub(crate) struct OfferItem {
     pub retention_watermark: Epoch,
     /// For a whole topic in which anything has expired, the fingerprint of its tombstones.
     pub tombstones: Option<Fingerprint>,
+    /// For a bucket of control events, all those after `skip` if they are few. A relay that only
+    /// forwards an invitation never has its replicas' fingerprint, so they would pull a list each time.
+    pub new_ids: Option<Vec<EventId>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

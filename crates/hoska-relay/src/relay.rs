@@ -262,6 +262,11 @@ impl Relay {
         }
     }
 
+    /// Makes the relay take its threads for saturated, so that slow requests count as an overload.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.context.load.set_saturated_thread(is_saturated);
+    }
+
     /// Makes live output wait for an uplink that has no room, or ends that.
     pub fn set_uplink_full(&mut self, is_full: bool) {
         let delays =

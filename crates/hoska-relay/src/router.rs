@@ -70,7 +70,7 @@ impl Router {
                 self.handle_peer_event(event, now);
             }
             let has_new_status = self.replica.update_status(&mut self.io, now);
-            let has_new_routes = self.io.peers.take_change();
+            let has_new_routes = self.io.peers.take_change(now);
             if has_new_routes {
                 self.edge.update_routes(&mut self.io, now);
             }
@@ -266,8 +266,8 @@ impl Endpoint for Router {
             RouterInput::FallbackReplicaReceipt { request, receipt, primaries } => {
                 replica.fallback_receipts.withhold(&mut io.peers, request, receipt, primaries, now)
             }
-            RouterInput::UnconfirmedControl(peer, partitions) => {
-                replica.set_unconfirmed_control(peer, partitions)
+            RouterInput::UnconfirmedControl(peer, unconfirmed) => {
+                replica.set_unconfirmed_control(peer, *unconfirmed)
             }
             RouterInput::ControlPulled { peer, topic, serial, is_complete } => {
                 replica.quorum_reads.finish_pull(io, peer, topic, serial, is_complete, now)
@@ -340,10 +340,9 @@ impl Endpoint for Router {
     }
 
     fn get_deadline(&self) -> Time {
-        if self.replica.quorum_reads.has_due_requests() {
-            return Time::ZERO;
-        }
         let deadline = self.next_tick.min(self.io.peers.get_check_time());
+        let deadline = deadline.min(self.io.peers.get_change_time());
+        let deadline = deadline.min(self.replica.quorum_reads.get_request_time());
         self.io.peers.get_write_time().map_or(deadline, |time| time.min(deadline))
     }
 

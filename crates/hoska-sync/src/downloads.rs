@@ -108,6 +108,7 @@ impl Downloads {
     pub fn advance(&mut self, links: &mut Links, local_delay: Duration, now: Time) {
         self.finished.take_if(|(_, time)| now >= *time + LATE_OFFER_TIME);
         self.work.latency.local_delay = local_delay;
+        self.work.overload_end_time = links.get_overload_end_time();
         self.work.retain_connections(|connection| links.get(connection).is_some());
         let is_responsive = |id| links.get(id).is_some_and(|link| link.is_responsive(now));
         for ((connection, _), range) in self.work.advance(is_responsive, now) {

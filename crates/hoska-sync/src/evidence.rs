@@ -4,7 +4,7 @@
 //! conclusion therefore needs the same evidence on [independent paths](has_independent_paths).
 
 use hoska_wire::Directory;
-use hoska_wire::coverage::{Completeness, Coverage};
+use hoska_wire::coverage::{Completeness, Coverage, ReplicaMask};
 use hoska_wire::placement::{PRIMARY_COUNT, Quorums, REPLICA_COUNT};
 
 use crate::path::Path;
@@ -14,12 +14,19 @@ use crate::path::Path;
 pub(super) struct Evidence {
     /// Whether they include every control event that was binding when the query was sent.
     pub has_quorum: bool,
+    /// The replicas whose control events they include.
+    pub replicas: ReplicaMask,
     pub completeness: Completeness,
 }
 
 impl Evidence {
-    pub const NONE: Self = Self { has_quorum: false, completeness: Completeness::Partial };
-    pub const FULL: Self = Self { has_quorum: true, completeness: Completeness::Complete };
+    pub const NONE: Self = Self {
+        has_quorum: false,
+        replicas: ReplicaMask::NONE,
+        completeness: Completeness::Partial,
+    };
+    pub const FULL: Self =
+        Self { has_quorum: true, replicas: ReplicaMask::ALL, completeness: Completeness::Complete };
 
     pub fn evaluate(coverage: Coverage, directory: &Directory) -> Self {
         let Coverage { directory_version, replicas, completeness } = coverage;
@@ -30,14 +37,16 @@ impl Evidence {
             (PRIMARY_COUNT, Completeness::Complete) => 1,
             _ => Quorums::for_set_size(set_size).read,
         };
-        let has_quorum = directory_version == directory.version && replicas.len() >= quorum;
-        Self { has_quorum, completeness }
+        let replicas =
+            if directory_version == directory.version { replicas } else { ReplicaMask::NONE };
+        Self { has_quorum: replicas.len() >= quorum.max(1), replicas, completeness }
     }
 
     /// Returns what holds for both answers.
     pub fn intersect(self, other: Self) -> Self {
         Self {
             has_quorum: self.has_quorum && other.has_quorum,
+            replicas: self.replicas & other.replicas,
             completeness: self.completeness.min(other.completeness),
         }
     }

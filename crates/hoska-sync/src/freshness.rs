@@ -205,7 +205,7 @@ impl Freshness {
             let refresh = self.refreshes.entry(topic).or_insert_with(start_refresh);
             reconciler.discard_control_rounds(topic, refresh.min_time);
             let is_downloading = reconciler.is_downloading(topic, Class::Control);
-            if is_downloading {
+            if is_downloading || links.is_overloaded(now) {
                 refresh.deadline = deadline;
             } else if now >= refresh.deadline {
                 let paths = reconciler.list_uncompared_paths(topic);

@@ -93,6 +93,8 @@ pub(super) struct Link {
     pub suspicion_time: Option<Time>,
     /// When such a report was last refuted.
     pub refutation_time: Option<Time>,
+    /// Until when the relay has stated an overload.
+    pub overload_end_time: Time,
     /// When the latest lease of the connection ends.
     pub lease_expiry_time: Option<Time>,
     /// What the relay was last told.
@@ -149,6 +151,7 @@ impl Link {
             suspected_relays: (Vec::new(), now),
             suspicion_time: None,
             refutation_time: None,
+            overload_end_time: Time::ZERO,
             lease_expiry_time: None,
             partner: None,
             has_overlapped_edge: false,

@@ -14,6 +14,8 @@ use hoska_base::Error;
 
 /// A relay delays an announcement by at most 3 s.
 const NAMING_TIMEOUT: Duration = Duration::from_millis(3500);
+/// Overloaded relays are late with both streams, and comparisons and fetches would make them later.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(3);
 /// The most events that are tracked. Beyond it, new events are not checked for their names.
 const MAX_EVENT_COUNT: usize = 8192;
 /// The most announced IDs that wait for their events. Beyond it, the topic is compared instead.
@@ -49,6 +51,8 @@ pub(super) struct Streams {
     /// Those with unknown IDs, each with the time at which they are overdue.
     open_announcements: VecDeque<(Time, Announcement)>,
     announced_count: usize,
+    /// What an overload currently adds to the deadlines.
+    overload_delay: Duration,
 }
 
 impl Streams {
@@ -103,6 +107,10 @@ impl Streams {
         }
     }
 
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.overload_delay = OVERLOAD_DELAY * is_overloaded.into();
+    }
+
     pub fn has_new_announcements(&self) -> bool {
         !self.new_announcements.is_empty()
     }
@@ -113,6 +121,7 @@ impl Streams {
             .into_iter()
             .chain(self.open_announcements.front().map(|(time, _)| *time))
             .min()
+            .map(|time| time + self.overload_delay)
     }
 
     /// Returns the streams that have not named an event in time. Each is returned at most once per
@@ -121,7 +130,7 @@ impl Streams {
         let mut streams = BTreeSet::new();
         while let Some(&(time, id)) = self.naming_deadlines.front() {
             if let Some(EventState::Arrived(topic, unnamed)) = self.events.get(&id) {
-                if now < time && !unnamed.is_empty() {
+                if now < time + self.overload_delay && !unnamed.is_empty() {
                     break;
                 }
                 streams.extend(unnamed.iter().map(|connection| (*topic, *connection)));
@@ -147,7 +156,7 @@ impl Streams {
     ) -> Result<Vec<Announcement>, Error> {
         let mut missing = Vec::new();
         while let Some((_, overdue)) =
-            self.open_announcements.pop_front_if(|(time, _)| *time <= now)
+            self.open_announcements.pop_front_if(|(time, _)| *time + self.overload_delay <= now)
         {
             missing.extend(self.remove_known(store, overdue)?);
         }

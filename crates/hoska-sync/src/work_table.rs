@@ -142,6 +142,8 @@ pub(super) struct WorkTable<T> {
     pub is_throttled: bool,
     /// The requests that are overdue whatever the estimates are.
     pub stalled_keys: BTreeSet<RequestKey>,
+    /// Until then no request is overdue, and slow ones that were sent before say nothing of the link.
+    pub overload_end_time: Time,
     limits: Limits,
     window: Window,
     path_windows: BTreeMap<Path, Window>,
@@ -169,6 +171,7 @@ impl<T: Clone> WorkTable<T> {
             window: Window::new(limits.initial_window, limits.min_window..=limits.max_window),
             is_throttled: false,
             stalled_keys: BTreeSet::new(),
+            overload_end_time: Time::ZERO,
             limits,
             path_windows: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -240,7 +243,9 @@ impl<T: Clone> WorkTable<T> {
     }
 
     pub fn is_overdue(&self, request: &Request<T>) -> bool {
-        request.get_overdue_time(&self.latency, &self.window, self.drain_time)
+        request
+            .get_overdue_time(&self.latency, &self.window, self.drain_time)
+            .max(self.overload_end_time)
             <= self.last_advance_time
     }
 
@@ -425,6 +430,9 @@ impl<T: Clone> WorkTable<T> {
         if 2 * request.queued_length >= request.snapshots[0].size || self.last_busy_time.is_none() {
             self.last_busy_time = Some(now);
         }
+        if request.sent_at < self.overload_end_time && latency > self.latency.get_target() {
+            return self.update_drain_time(now);
+        }
         let Some(path_window) = self.path_windows.get_mut(&request.path) else { return };
         let pause = path_window.take_interval(now).min(latency.saturating_sub(request.round_trip));
         let transfer_time = self.window.get_transfer_time(2 * length, self.latency.get_target());
@@ -518,8 +526,9 @@ impl<T: Clone> WorkTable<T> {
         self.pauses.retain(|_, end_time| *end_time > now);
         let mut expired_keys = Vec::new();
         for (key, request) in &mut self.requests {
-            let overdue_time =
-                request.get_overdue_time(&self.latency, &self.window, self.drain_time);
+            let overdue_time = request
+                .get_overdue_time(&self.latency, &self.window, self.drain_time)
+                .max(self.overload_end_time);
             if request.state <= RequestState::Overdue {
                 let has_progress = is_responsive(key.0) && !self.stalled_keys.contains(key);
                 request.state = if now < overdue_time && has_progress {
@@ -544,9 +553,9 @@ impl<T: Clone> WorkTable<T> {
     pub fn get_deadline(&self) -> Option<Time> {
         let poll_time = self.last_advance_time + self.latency.get_timeout(Duration::ZERO);
         let times = self.requests.values().map(|request| match request.state {
-            RequestState::Active => {
-                request.get_overdue_time(&self.latency, &self.window, self.drain_time)
-            }
+            RequestState::Active => request
+                .get_overdue_time(&self.latency, &self.window, self.drain_time)
+                .max(self.overload_end_time),
             RequestState::Delivered => request.expiry_time.unwrap_or(poll_time),
             _ => poll_time,
         });

@@ -1,6 +1,6 @@
 //! What a replica's answer is known to include.
 
-use std::ops::BitOr;
+use std::ops::{BitAnd, BitOr};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,11 @@ pub enum Completeness {
 pub struct ReplicaMask(u8);
 
 impl ReplicaMask {
+    /// No replica.
+    pub const NONE: Self = Self(0);
+    /// Every rank.
+    pub const ALL: Self = Self((1 << REPLICA_COUNT) - 1);
+
     /// Returns true if the mask has the replica at `rank`.
     pub fn contains(self, rank: usize) -> bool {
         rank < REPLICA_COUNT && self.0 >> rank & 1 == 1
@@ -50,6 +55,14 @@ impl ReplicaMask {
     /// Returns true if the mask has no replica.
     pub fn is_empty(self) -> bool {
         self.len() == 0
+    }
+}
+
+impl BitAnd for ReplicaMask {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

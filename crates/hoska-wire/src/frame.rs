@@ -1,5 +1,7 @@
 //! The frames between a device and a relay. [`crate::codec`] delimits and encodes them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,8 @@ use crate::signature::Signature;
 pub const PROTOCOL_VERSION: u32 = 7;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
+/// The longest time for which one [`RelayFrame::Overloaded`] counts.
+pub const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 /// Matches a response to its request on one connection. The device chooses it.
 pub type RequestId = u32;
@@ -277,6 +281,12 @@ pub enum RelayFrame {
     Lease(Lease),
     /// Whether the relay has saved the subscription of [`DeviceFrame::RegisterPush`].
     PushRegistered(Result<(), Refusal>),
+    /// The relay has more requests than it can serve, so the device's are slow or wait for their turn.
+    /// Repeating them or dialing further relays would only add to that.
+    Overloaded {
+        /// For how long this holds, unless it is repeated.
+        duration_ms: u32,
+    },
 }
 
 /// Replicas that store the same events of a topic.

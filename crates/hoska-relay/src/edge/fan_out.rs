@@ -162,7 +162,7 @@ impl Shard {
             request_ids
                 .into_iter()
                 .for_each(|id| self.refuse_request(connection, id, OVERLOADED, now));
-            self.dispatch_queries(connection, now);
+            self.dispatch_requests(connection, now);
         }
         if !new_topics.is_empty() {
             self.send_to_router(RouterInput::Subscribe { shard: self.index, topics: new_topics });

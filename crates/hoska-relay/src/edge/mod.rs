@@ -15,10 +15,12 @@ mod page_queue;
 mod push;
 mod queries;
 mod quota;
+mod request_window;
 mod requests;
 mod scheduler;
 mod session;
 mod takeover;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,9 +36,11 @@ use self::fan_out::TopicState;
 use self::page_queue::PageQueue;
 use self::queries::MAX_QUERY_MEMORY;
 pub(crate) use self::quota::Quotas;
+use self::request_window::RequestWindow;
 use self::scheduler::{Scheduler, WriteState};
 use self::session::{Phase, Session};
 use self::takeover::Takeovers;
+use self::turns::Turns;
 use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
@@ -77,7 +81,10 @@ pub(crate) struct Shard {
     /// The bytes reserved for queries in flight, and held by answers that wait for a socket.
     query_memory: Shares<MAX_QUERY_MEMORY>,
     candidates: Candidates,
+    window: RequestWindow,
+    turns: Turns,
     page_queue: PageQueue,
+    pressure: Pressure,
     /// See [`UplinkDelays::live`].
     live_delay: Option<Duration>,
     last_tick: Time,
@@ -106,7 +113,10 @@ impl Shard {
             scheduler: Scheduler::new(max_delay),
             query_memory: Shares::default(),
             candidates: Candidates::default(),
+            window: RequestWindow::default(),
+            turns: Turns::default(),
             page_queue: PageQueue::default(),
+            pressure: Pressure::default(),
             live_delay: None,
             last_tick: now,
             tick_count: 0,
@@ -125,6 +135,7 @@ impl Shard {
         self.candidates.remove(connection);
         if let Some(session) = self.sessions.remove(connection) {
             self.query_memory.release(session.get_requester(), session.outbox.answers_length());
+            self.turns.remove_connection(connection, &session.requests.turn);
             session.requests.quota.lock().publish_cost -= session.requests.publish_cost;
             self.context.metrics.device_connections.dec();
         }
@@ -180,9 +191,14 @@ impl Endpoint for Shard {
             ShardInput::Skipped(topics) => self.report_skipped_topics(&topics, now),
             ShardInput::PublishResponse { connection, frame, released_cost } => {
                 self.forward_publish_response(connection, &frame, released_cost, now);
+                // Without saturation, a second receipt is late only if replicas have failed.
+                if released_cost > 0 || !self.window.is_saturated {
+                    self.finish_request(connection, &frame, now);
+                }
             }
             ShardInput::QueryResponse { connection, requester, frame, released_cost } => {
                 self.query_memory.release(requester, released_cost);
+                self.finish_request(connection, &frame, now);
                 self.finish_query(connection, frame, released_cost, now);
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
@@ -247,6 +263,7 @@ impl Endpoint for Shard {
             self.context.quotas.remove_idle(now);
         }
         self.advance_page_queue(now);
+        self.advance_turns(now);
         self.close_excess_connections(now);
         self.sweep_sessions(now);
     }
@@ -260,6 +277,7 @@ impl Endpoint for Shard {
     }
 
     fn set_pressure(&mut self, pressure: Pressure) {
+        self.pressure = pressure;
         self.scheduler.set_pressure(pressure);
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hoska_wire::codec;
 use hoska_wire::frame::{Refusal, RelayFrame};
 
 use super::Shard;
@@ -33,13 +34,17 @@ impl Shard {
         if session.outbox.responses_length() > MAX_RESPONSES_LENGTH {
             return self.begin_close(connection, OVERLOADED, now);
         }
-        if let RelayFrame::Refused { refusal, .. } = frame {
+        let mut paced_frame = None;
+        if let &RelayFrame::Refused { request_id, ref refusal } = frame {
             self.context.metrics.count_refusal(refusal);
-            if let Refusal::Overloaded { .. } = refusal {
+            if let &Refusal::Overloaded { retry_after_ms } = refusal {
                 session.requests.next_read = now + OVERLOAD_READ_DELAY;
+                let retry_after_ms = session.requests.turn.pace_retry(retry_after_ms, now);
+                let refusal = Refusal::Overloaded { retry_after_ms };
+                paced_frame = Some(RelayFrame::Refused { request_id, refusal });
             }
         }
-        session.outbox.push_timed_response(frame, now);
+        session.outbox.push_timed_response(paced_frame.as_ref().unwrap_or(frame), now);
         self.scheduler.write_now(connection, &mut session.schedule, now);
     }
 
@@ -121,6 +126,10 @@ impl Shard {
         let has_lease = session.lease_schedule.joins_write(has_frames, now);
         if buffer.len() > start + HEARTBEAT_LENGTH {
             session.heartbeat_count = 0;
+            // A device that only receives would otherwise take late deliveries for omitted ones.
+            if session.phase == Phase::Authorized && self.context.load.is_overloaded(now) {
+                codec::write_frame(&session.requests.turn.build_notice(now), buffer);
+            }
         }
         if has_lease {
             self.write_lease(connection, buffer, now);
@@ -139,7 +148,7 @@ impl Shard {
         if outbox.answers_length() < answers_length {
             let length = answers_length - outbox.answers_length();
             self.query_memory.release(session.get_requester(), length);
-            self.dispatch_queries(connection, now);
+            self.dispatch_requests(connection, now);
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
 
-use hoska_wire::frame::{Refusal, RelayFrame};
+use hoska_wire::frame::{Refusal, RelayFrame, Replica, to_relay_prefix};
 use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
 
 use super::Shard;
 use super::page_queue::assign_rank;
 use super::requests::to_limit_error;
-use super::session::{Phase, RequestState};
+use super::session::{Phase, RequestState, Session};
 use crate::cost::get_query_cost;
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{DeviceQuery, RouterInput};
@@ -26,35 +26,37 @@ impl Shard {
         let (connection, request_id) = (query.client.connection, query.request_id);
         let Some(session) = self.sessions.get_mut(connection) else { return };
         match session.requests.queue_query(query, length) {
-            Ok(()) => self.dispatch_queries(connection, now),
+            Ok(()) => self.dispatch_requests(connection, now),
             Err(refusal) => self.refuse_request(connection, request_id, refusal, now),
         }
     }
 
-    /// Passes on the queued queries that fit into the connection's window.
-    pub(super) fn dispatch_queries(&mut self, connection: ConnectionKey, now: Time) {
-        while let Some(session) = self.sessions.get_mut(connection)
-            && session.requests.query_cost + session.outbox.answers_length() < QUERY_WINDOW
-            && let Some((mut query, length)) = session.requests.queued_queries.pop_front()
+    /// Passes on the next query of `connection`, and returns false if none is ready.
+    pub(super) fn dispatch_query(&mut self, connection: ConnectionKey, now: Time) -> bool {
+        let Some(session) = self.sessions.get_mut(connection).filter(|it| it.has_ready_query())
+        else {
+            return false;
+        };
+        let Some((mut query, length)) = session.requests.queued_queries.pop_front() else {
+            return false;
+        };
+        session.requests.queued_queries_length -= length;
+        let is_congested = self.page_queue.is_active();
+        let is_page = !matches!(query.query, Query::Compare(_));
+        if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
+            && (is_congested || self.query_memory.get_total() > MAX_QUERY_MEMORY / 2)
         {
-            session.requests.queued_queries_length -= length;
-            let is_congested = self.page_queue.is_active();
-            let is_page = !matches!(query.query, Query::Compare(_));
-            if let Query::Read { max_bytes, .. } | Query::Fetch { max_bytes, .. } = &mut query.query
-                && (is_congested || self.query_memory.get_total() > MAX_QUERY_MEMORY / 2)
-            {
-                *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
-            }
-            query.cost = get_query_cost(&query.query);
-            session.requests.query_cost += query.cost;
-            let rank =
-                is_page.then(|| assign_rank(&mut session.requests.quota.lock(), &query, now));
-            let rejected = match rank.filter(|_| is_congested) {
-                Some(rank) => self.page_queue.push(query, length, rank, now),
-                None => self.forward_query(query),
-            };
-            rejected.inspect(|query| self.refuse_query(query, now));
+            *max_bytes = REDUCED_PAGE_BYTES.min(*max_bytes);
         }
+        query.cost = get_query_cost(&query.query);
+        session.requests.query_cost += query.cost;
+        let rank = is_page.then(|| assign_rank(&mut session.requests.quota.lock(), &query, now));
+        let rejected = match rank.filter(|_| is_congested) {
+            Some(rank) => self.page_queue.push(query, length, rank, now),
+            None => self.forward_query(query, now),
+        };
+        rejected.inspect(|query| self.refuse_query(query, now));
+        true
     }
 
     /// Forwards or refuses the held queries that are due.
@@ -64,20 +66,25 @@ impl Shard {
         };
         let mut rejected = self.page_queue.take_expired(get_restart_time, now);
         for query in self.page_queue.take_released() {
-            rejected.extend(self.forward_query(query));
+            rejected.extend(self.forward_query(query, now));
         }
         for query in rejected {
             self.refuse_query(&query, now);
-            self.dispatch_queries(query.client.connection, now);
+            self.dispatch_requests(query.client.connection, now);
         }
     }
 
     /// Returns `query` if there is no memory for its answer.
-    fn forward_query(&mut self, query: DeviceQuery) -> Option<DeviceQuery> {
+    fn forward_query(&mut self, query: DeviceQuery, now: Time) -> Option<DeviceQuery> {
         if !self.query_memory.can_admit(query.requester) {
             return Some(query);
         }
         self.query_memory.add(query.requester, query.cost);
+        let replica = match &query.replica {
+            Replica::Exactly(id) => Some(to_relay_prefix(id)),
+            Replica::Any | Replica::Except(_) => None,
+        };
+        self.window.start_request((query.client.connection, query.request_id), replica, now);
         self.send_to_router(RouterInput::Query(query));
         None
     }
@@ -111,7 +118,15 @@ impl Shard {
                 matches!(frame, RelayFrame::Refused { refusal: Refusal::Overloaded { .. }, .. });
             self.send_response(connection, &frame, now);
         }
-        self.dispatch_queries(connection, now);
+        self.dispatch_requests(connection, now);
+    }
+}
+
+impl Session {
+    /// Returns true if a query is queued, and the connection has room for its answer.
+    pub(super) fn has_ready_query(&self) -> bool {
+        !self.requests.queued_queries.is_empty()
+            && self.requests.query_cost + self.outbox.answers_length() < QUERY_WINDOW
     }
 }
 

@@ -324,7 +324,7 @@ impl Shard {
         requests.quota.lock().publish_cost += cost;
         let publish =
             DevicePublish { client, request_id, topic, class, cost, envelopes, is_repair };
-        self.send_to_router(RouterInput::Publish(publish));
+        self.queue_publish(publish, now);
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ use super::outbox::Outbox;
 use super::quota::{SharedQuota, check_delay};
 use super::scheduler::{WriteSchedule, WriteState};
 use super::takeover::PartnerState;
+use super::turns::TurnState;
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
@@ -81,6 +82,7 @@ pub(super) struct RequestState {
     /// Queries that wait for earlier answers to be read, each with the length of its frame.
     pub queued_queries: VecDeque<(DeviceQuery, usize)>,
     pub queued_queries_length: usize,
+    pub turn: TurnState,
     pub lease: Option<Box<LeaseState>>,
 }
 
@@ -117,6 +119,7 @@ impl Session {
             query_cost: 0,
             queued_queries: VecDeque::new(),
             queued_queries_length: 0,
+            turn: TurnState::new(now),
             lease: None,
         });
         Self {

@@ -43,6 +43,10 @@ pub(super) struct PartnerState {
 }
 
 impl Takeovers {
+    pub fn is_suspected(&self, relay: &RelayPrefix) -> bool {
+        self.suspected_relays.contains_key(relay)
+    }
+
     pub fn cache_batch(&mut self, batch: Arc<EventBatch>, now: Time) {
         self.cache_length += batch.length;
         self.cache.push_back((now, batch));

@@ -451,13 +451,16 @@ impl Peers {
 
     pub(super) fn maintain_links(&mut self, now: Time) {
         let (mut silent, mut idle, mut connected) = (Vec::new(), Vec::new(), Vec::new());
+        let overload_allowance = self.context.load.get_timeout_allowance(now);
         let mut expired = Vec::new();
         for (connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_closing()) {
             connected.push(link.id);
             let peer = Peer { id: link.id, link: Some(connection) };
             expired.extend(link.output.advance_time(now).into_iter().map(|id| (peer, id)));
-            let is_responsive = now
-                <= link.last_received + RESPONSE_TIMEOUT + self.pressure.get_silence_allowance();
+            // An overload must not revive a link that has been silent since before it.
+            let allowance = self.pressure.get_silence_allowance()
+                + overload_allowance * link.is_responsive.into();
+            let is_responsive = now <= link.last_received + RESPONSE_TIMEOUT + allowance;
             if std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive {
                 tracing::debug!(relay = %link.id, is_responsive, "link changed state");
                 self.has_changed = true;

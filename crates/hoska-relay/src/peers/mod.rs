@@ -27,6 +27,9 @@ use crate::topology::Topology;
 
 /// For this long after a start, a missing link is more likely late than failed.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// The least time between two results of [`Peers::take_change`], at half utilization.
+const CHANGE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_CHANGE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Peers {
     context: Arc<Context>,
@@ -53,6 +56,7 @@ pub(crate) struct Peers {
     advertised_state: ReplicaState,
     /// See [`Self::take_change`].
     has_changed: bool,
+    next_change_time: Time,
     started_at: Time,
     is_starting: bool,
     next_dial: Time,
@@ -103,6 +107,7 @@ impl Peers {
             state,
             advertised_state: state,
             has_changed: true,
+            next_change_time: now,
             started_at: now,
             is_starting: true,
             next_dial: now,
@@ -166,9 +171,20 @@ impl Peers {
     }
 
     /// Returns true if the directory, or the state or liveness of a peer, has changed since the
-    /// last call.
-    pub fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_changed)
+    /// last true result. Under pressure, changes share one: computing the routes for each would make
+    /// the relay later, which causes further changes at its peers.
+    pub fn take_change(&mut self, now: Time) -> bool {
+        let is_due = now >= self.get_change_time();
+        if is_due {
+            let interval = self.pressure.scale_interval(CHANGE_INTERVAL).min(MAX_CHANGE_INTERVAL);
+            (self.has_changed, self.next_change_time) = (false, now + interval);
+        }
+        is_due
+    }
+
+    /// Returns when [`Self::take_change`] next returns true.
+    pub fn get_change_time(&self) -> Time {
+        if self.has_changed { self.next_change_time } else { Time::MAX }
     }
 
     /// Runs the timers. Call it once per tick.
@@ -249,7 +265,12 @@ impl Peers {
     }
 
     pub fn set_pressure(&mut self, pressure: Pressure) {
-        self.pressure = pressure;
+        self.pressure = pressure.with_scheduling_delay(self.context.load.get_scheduling_delay());
+    }
+
+    /// Returns how much longer to wait for the answer to a query.
+    pub fn get_timeout_allowance(&self, now: Time) -> Duration {
+        self.pressure.get_timeout_allowance().max(self.context.load.get_timeout_allowance(now))
     }
 
     pub fn set_live_paced(&mut self, is_paced: bool) {

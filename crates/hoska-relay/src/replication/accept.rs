@@ -3,15 +3,18 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use hoska_wire::{RelayId, Topic};
+use hoska_wire::{EventId, RelayId, Topic};
 
 use super::Replica;
 use super::pull::{Outcome, Purpose};
 use super::pull_work::PullWork;
 use super::scan::{MAX_OFFER_ITEMS, get_fingerprint};
 use crate::message::Peer;
-use crate::protocol::{OfferItem, PeerFrame, ReplicationFrame, ReplicationStream};
+use crate::protocol::{
+    MAX_REQUESTED_IDS, OfferItem, PeerFrame, ReplicationFrame, ReplicationStream,
+};
 use crate::storage::Result;
+use crate::store::Store;
 
 const MAX_PULLS_PER_OFFER: usize = 32;
 
@@ -52,7 +55,7 @@ impl Replica {
             return Ok(());
         }
         let mut offer = AcceptedOffer::default();
-        for item in items.into_iter().take(MAX_OFFER_ITEMS) {
+        for mut item in items.into_iter().take(MAX_OFFER_ITEMS) {
             if item.retention_watermark > 0 {
                 self.writer.add_retention_watermark_claim(
                     &item.topic,
@@ -68,9 +71,15 @@ impl Replica {
                 }
                 None => false,
             };
-            if has_other_expiries
-                || get_fingerprint(store, item.topic, item.scope)? != item.fingerprint
+            if !has_other_expiries
+                && get_fingerprint(store, item.topic, item.scope)? == item.fingerprint
             {
+                continue;
+            }
+            if let Some(ids) = &mut item.new_ids {
+                *ids = list_uncommitted_ids(store, item.topic, ids)?;
+            }
+            if item.new_ids.as_ref().is_none_or(|ids| !ids.is_empty()) {
                 offer.queued.push_back(item);
             }
         }
@@ -123,4 +132,15 @@ impl Replica {
         let frame = ReplicationFrame::OfferDone { stream, failed_topics, interrupted_topics };
         self.send_frame(peer, PeerFrame::Replication(frame));
     }
+}
+
+/// Staged events count as missing, because the confirmation of an offer states that all are durable.
+fn list_uncommitted_ids(store: &Store, topic: Topic, ids: &[EventId]) -> Result<Vec<EventId>> {
+    let mut missing_ids = Vec::new();
+    for &id in ids.iter().take(MAX_REQUESTED_IDS) {
+        if store.find_events(&topic, id.to_short())?.iter().all(|row| row.id != id) {
+            missing_ids.push(id);
+        }
+    }
+    Ok(missing_ids)
 }

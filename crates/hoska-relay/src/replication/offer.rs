@@ -15,17 +15,18 @@ use std::time::Duration;
 use hoska_wire::placement::{Partition, get_partition};
 use hoska_wire::{Class, RelayId, Topic};
 
-use super::Replica;
 use super::scan::{Interest, MAX_OFFER_ITEMS, Scan, build_item};
+use super::{MAINTENANCE_INTERVAL, Replica};
 use crate::endpoint::Time;
 use crate::message::{Message, Peer, RouterInput};
 use crate::partition_set::{PartitionSet, iter_partitions};
 use crate::protocol::{
     CopyReport, OfferItem, OfferScope, PeerFrame, PeerRequestId, ReplicationFrame,
-    ReplicationStream, Scanned,
+    ReplicationStream, Scanned, UnconfirmedControl,
 };
 use crate::storage::Result;
 use crate::store::{Bucket, FIRST_TOPIC};
+use crate::topic_filter::TopicFilter;
 use crate::topology::{ActiveFallbackReplicas, Topology};
 
 /// Control events are offered after this long, when their publish has reached the other replicas.
@@ -77,10 +78,10 @@ pub(super) struct Offers {
     awaited_changes: BTreeSet<Change>,
     /// The partitions of such changes among `outstanding_changes`.
     awaited_outstanding: PartitionSet,
-    /// The partitions with a change, queued or outstanding, that may include control events.
-    changed_control: PartitionSet,
+    /// The topics with a change, queued or outstanding, that may include control events.
+    changed_control: TopicFilter,
     /// The last [`RouterInput::UnconfirmedControl`].
-    reported_control: PartitionSet,
+    reported_control: UnconfirmedControl,
     /// Whether `changes` has a new control event.
     has_new_control: bool,
     /// Whether the next offer does not wait for the maintenance interval.
@@ -104,8 +105,8 @@ impl Offers {
             outstanding_age: 0,
             awaited_changes: BTreeSet::new(),
             awaited_outstanding: PartitionSet::default(),
-            changed_control: PartitionSet::default(),
-            reported_control: PartitionSet::ALL,
+            changed_control: TopicFilter::default(),
+            reported_control: UnconfirmedControl::for_new_link(),
             has_new_control: false,
             is_offer_due: false,
             pending_fallback: PartitionSet::default(),
@@ -170,21 +171,24 @@ impl Offers {
     fn add_change(&mut self, change: Change, position: u64) {
         merge_change(&mut self.changes, change, position);
         if change.may_include_control() {
-            self.changed_control.insert(get_partition(&change.topic));
+            self.changed_control.insert(&change.topic);
             self.has_new_control = true;
         }
     }
 
     fn update_changed_control(&mut self) {
         let changes = self.iter_unconfirmed().filter(|change| change.may_include_control());
-        self.changed_control = collect_partitions(changes);
+        let mut topics = TopicFilter::default();
+        changes.for_each(|change| topics.insert(&change.topic));
+        self.changed_control = topics;
     }
 
     /// Returns the message for the router if the unconfirmed control events have changed.
     fn update_control_report(&mut self) -> Option<RouterInput> {
-        let unconfirmed = (PartitionSet::ALL - self.scan.scanned().control) | self.changed_control;
+        let partitions = PartitionSet::ALL - self.scan.scanned().control;
+        let unconfirmed = UnconfirmedControl { partitions, topics: self.changed_control };
         (std::mem::replace(&mut self.reported_control, unconfirmed) != unconfirmed)
-            .then_some(RouterInput::UnconfirmedControl(self.peer, unconfirmed))
+            .then(|| RouterInput::UnconfirmedControl(self.peer, unconfirmed.into()))
     }
 
     /// Reports `partitions` as pending until the peer has confirmed their current changes.
@@ -254,7 +258,10 @@ impl Replica {
             }
         }
         if has_control {
-            self.control_offer_time.get_or_insert(now + CONTROL_OFFER_DELAY);
+            // A publish takes longer then, and each offer costs two frames on every link of the set.
+            let is_saturated = self.context.load.has_saturated_thread();
+            let delay = if is_saturated { MAINTENANCE_INTERVAL } else { CONTROL_OFFER_DELAY };
+            self.control_offer_time.get_or_insert(now + delay);
             let reports = self.peers.values_mut().filter_map(Offers::update_control_report);
             self.messages.extend(reports.map(Message::Router));
         }

@@ -61,6 +61,9 @@ impl PullWork {
     }
 
     pub fn for_offer(item: &OfferItem) -> Self {
+        if let Some(ids) = &item.new_ids {
+            return Self::for_events(ids);
+        }
         match item.scope {
             OfferScope::Topic => {
                 let first_expired_epoch = item.tombstones.map(|_| 0);

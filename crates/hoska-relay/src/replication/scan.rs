@@ -4,14 +4,16 @@
 //! has copied the messages.
 
 use hoska_wire::placement::{PARTITION_COUNT, Partition};
-use hoska_wire::{Fingerprint, Topic};
+use hoska_wire::{Class, Fingerprint, Topic};
 
 use crate::partition_set::PartitionSet;
 use crate::protocol::{OfferItem, OfferScope, Scanned};
 use crate::storage::Result;
-use crate::store::{FIRST_TOPIC, Store, TopicCursor};
+use crate::store::{FIRST_TOPIC, Listing, Store, TopicCursor};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
+/// The most of [`OfferItem::new_ids`].
+const MAX_OFFERED_IDS: u64 = 16;
 const FIRST_POSITION: (Pass, TopicCursor) = (Pass::Control, (0, FIRST_TOPIC));
 
 /// The partitions of which a peer gets offers.
@@ -157,7 +159,17 @@ pub(super) fn build_item(
         OfferScope::Topic => store.find_expiry_fingerprint(&topic)?,
         OfferScope::Control | OfferScope::Bucket(_) => None,
     };
-    Ok(OfferItem { topic, scope, skip, fingerprint, retention_watermark: 0, tombstones })
+    let new_ids = match scope {
+        OfferScope::Bucket(bucket)
+            if bucket.class == Class::Control
+                && fingerprint.count.saturating_sub(skip) <= MAX_OFFERED_IDS =>
+        {
+            let page = store.list_page(topic, Listing { first: bucket, skip, last: bucket }, 0)?;
+            page.next.is_none().then_some(page.ids)
+        }
+        _ => None,
+    };
+    Ok(OfferItem { topic, scope, skip, fingerprint, retention_watermark: 0, tombstones, new_ids })
 }
 
 pub(super) fn get_fingerprint(

@@ -19,6 +19,7 @@ mod read_queue;
 mod send_limit;
 mod stream;
 mod tcp_state;
+mod thread_meter;
 mod threads;
 mod transfer;
 mod uplink;
@@ -149,6 +150,7 @@ pub async fn serve(
 
     let (dial_sender, dial_receiver) = mpsc::channel(1024);
     let mut threads = Threads::start(&context, &topology, storage, dial_sender, &watchdog)?;
+    tasks.spawn(watchdog.thread_meter.clone().report_load(context.clone()));
     let connector = Connector {
         context: context.clone(),
         mailboxes: threads.mailboxes.clone(),

@@ -151,7 +151,12 @@ fn spawn_thread(
 ) -> Result<(), ServeError> {
     let ((sender, receiver), timer) = (oneshot::channel(), watchdog.register_thread());
     let builder = std::thread::Builder::new().name(name.to_owned());
-    builder.spawn(move || drop(sender.send(run(&timer)))).map_err(ServeError::Runtime)?;
+    let thread_meter = watchdog.thread_meter.clone();
+    let run_measured = move || {
+        thread_meter.register_current_thread();
+        drop(sender.send(run(&timer)));
+    };
+    builder.spawn(run_measured).map_err(ServeError::Runtime)?;
     outcomes.spawn(async { receiver.await.unwrap_or(Err(ServeError::Panic)) });
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::thread_meter::ThreadMeter;
 use crate::admin::RelayStatus;
 use crate::context::Context;
 
@@ -16,7 +17,10 @@ const IDLE: u64 = u64::MAX;
 
 /// Has a [`StepTimer`] for each thread.
 #[derive(Default)]
-pub(super) struct Watchdog(Mutex<Vec<Arc<StepTimer>>>);
+pub(super) struct Watchdog {
+    timers: Mutex<Vec<Arc<StepTimer>>>,
+    pub thread_meter: Arc<ThreadMeter>,
+}
 
 pub(super) struct StepTimer {
     origin: Instant,
@@ -30,7 +34,7 @@ pub(super) struct Step<'a>(&'a StepTimer);
 impl Watchdog {
     pub fn register_thread(&self) -> Arc<StepTimer> {
         let timer = Arc::new(StepTimer { origin: Instant::now(), start_ms: IDLE.into() });
-        self.0.lock().push(timer.clone());
+        self.timers.lock().push(timer.clone());
         timer
     }
 
@@ -47,7 +51,7 @@ impl Watchdog {
             let start = Duration::from_millis(timer.start_ms.load(Ordering::Relaxed));
             now.duration_since(timer.origin).saturating_sub(start) > MAX_STEP_DURATION
         };
-        self.0.lock().iter().filter(is_blocked).count()
+        self.timers.lock().iter().filter(is_blocked).count()
     }
 }
 

@@ -53,6 +53,7 @@ pub struct Device {
     /// The frames that have asked for a comparison.
     pub resync_count: usize,
     pub heartbeat_count: usize,
+    pub overload_notice_count: usize,
     pub directory: Directory,
     pub directory_count: usize,
     pub received_length: usize,
@@ -280,6 +281,7 @@ impl Device {
             }
             RelayFrame::Broadcast { payload, .. } => self.broadcasts.push(payload),
             RelayFrame::Heartbeat | RelayFrame::Idle => self.heartbeat_count += 1,
+            RelayFrame::Overloaded { .. } => self.overload_notice_count += 1,
             RelayFrame::Close(refusal) => self.close_reason = Some(refusal),
             RelayFrame::DigestChanged { handle, versions } => {
                 let topic = self.subscriptions[handle as usize].0;

@@ -1,12 +1,14 @@
 //! A slow link or uplink carries no work that has expired or is redundant.
 
+use std::time::Duration;
+
 use hoska_wire::frame::{DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode};
 use hoska_wire::query::Query;
 use hoska_wire::{Class, Digest};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DeviceIndex};
 use crate::device::{build_comparison, build_full_range, build_read};
-use crate::support::WRAP_HINT;
+use crate::support::{Group, WRAP_HINT};
 
 #[test]
 fn control_events_do_not_accumulate_on_a_blocked_link() {
@@ -112,4 +114,65 @@ fn fallback_replica_does_not_deliver_the_create_event_that_it_copies() {
     assert_eq!(cluster.get_status(ranking[3]).event_count, 3);
     let ids = cluster.devices[device].get_delivered_ids();
     assert!(ids.contains(&message[0].id()) && !ids.contains(&group.control_events[0].id()));
+}
+
+/// Makes 200 joining devices publish a control event each through slow, saturated relays. Returns the
+/// cluster after `step_count` steps, their group, and a device that was connected before them.
+fn start_join_storm(step_count: usize) -> (Cluster, Group, DeviceIndex) {
+    let mut cluster = Cluster::start(3);
+    let (group, established) = (cluster.create_group(1), cluster.connect_device(0));
+    cluster.run_seconds(2);
+    for relay in cluster.nodes.iter_mut().flat_map(|node| &mut node.relay) {
+        relay.set_commit_duration(Duration::from_millis(400));
+        relay.set_saturated(true);
+    }
+    for seed in 0..200 {
+        let device = cluster.connect_with_credential(0, &cluster.issue_credential(seed));
+        cluster.devices[device]
+            .send_publish(&[group.create_event(Class::Control, 100 + usize::from(seed))]);
+    }
+    cluster.run_steps(step_count);
+    (cluster, group, established)
+}
+
+#[test]
+fn overloaded_relay_makes_requests_wait_says_so_and_refuses_none() {
+    let (mut cluster, _, established) = start_join_storm(1);
+    cluster.run_seconds(1);
+    let joiners = established + 1..cluster.devices.len();
+    let count_saved = |cluster: &Cluster| {
+        cluster.devices[joiners.clone()].iter().filter(|it| it.outcomes[0].is_saved()).count()
+    };
+    assert!((1..100).contains(&count_saved(&cluster)), "{} are saved", count_saved(&cluster));
+    assert!(cluster.devices.last().unwrap().overload_notice_count > 0);
+    assert_eq!(cluster.devices[established].overload_notice_count, 0);
+    cluster.run_seconds(15);
+    assert_eq!(count_saved(&cluster), joiners.len());
+    assert!(cluster.devices[joiners].iter().all(|device| device.outcomes[0].refusal.is_none()));
+}
+
+#[test]
+fn established_device_passes_the_joining_ones() {
+    let (mut cluster, group, established) = start_join_storm(2);
+    let removal =
+        cluster.devices[established].send_publish(&[group.create_event(Class::Control, 50)]);
+    assert!(cluster.wait_for_outcome(established, removal).is_saved());
+    let waiting = cluster.devices[established + 1..].iter().filter(|it| !it.outcomes[0].is_saved());
+    assert!(waiting.count() > 100);
+}
+
+#[test]
+fn new_message_passes_the_drafts_of_another_device_and_further_drafts_are_refused() {
+    let (mut cluster, group, _) = start_join_storm(2);
+    let [returning, sender] = [(); 2].map(|()| cluster.connect_device(0));
+    for length in 100..110 {
+        cluster.devices[returning].send_publish(&[group.create_event(Class::Message, length)]);
+    }
+    let message = cluster.devices[sender].send_publish(&[group.create_message()]);
+    assert!(cluster.wait_for_outcome(sender, message).is_saved());
+    cluster.run_seconds(1);
+    let draft = cluster.devices[returning].send_publish(&[group.create_event(Class::Message, 99)]);
+    let refusal = &cluster.wait_for_outcome(returning, draft).refusal;
+    assert!(matches!(refusal, Some(Refusal::Overloaded { retry_after_ms: 1000.. })), "{refusal:?}");
+    assert!(!cluster.devices[returning].outcomes[1].is_saved());
 }

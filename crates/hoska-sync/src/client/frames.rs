@@ -43,6 +43,9 @@ impl Client {
             }
             (RelayFrame::Echo(number), _) => self.links.handle_echo(connection, number, now),
             (RelayFrame::PushRegistered(result), _) => self.record_push_result(connection, result),
+            (RelayFrame::Overloaded { duration_ms }, _) => {
+                self.links.handle_overload(connection, duration_ms, now)
+            }
             (RelayFrame::LeaseTerms(terms), _) => {
                 self.leases.handle_terms(connection, terms, &self.subscriptions)
             }

@@ -88,6 +88,7 @@ impl Client {
         store: &mut impl SyncStore,
         now: Time,
     ) -> Result<(), Error> {
+        self.streams.set_overloaded(self.links.is_overloaded(now));
         for (topic, connection) in self.streams.take_incomplete_streams(now) {
             if self.sessions.contains_key(&connection) {
                 self.reconciler.compare_topic(topic, connection);

@@ -143,6 +143,7 @@ impl Client {
             }
         }
         self.reconciler.set_routes(&routes, self.get_request_delay(), now);
+        self.reconciler.set_overload_end_time(self.links.get_overload_end_time());
         let mut new_connections = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {
             let is_edge = Some(connection) == edge && self.pause_end_time.is_none();

@@ -31,7 +31,8 @@ impl Links {
             && edge.unreachable_relays != link.unreachable_relays;
         // The timeout of an overdue heartbeat decides instead.
         let is_edge_late = now > edge.get_heartbeat_time() + edge.get_base_timeout() / 2;
-        let is_too_soon = self.suspicions.has_increased_within(SUSPICION_INTERVAL, now);
+        let is_too_soon = self.suspicions.has_increased_within(SUSPICION_INTERVAL, now)
+            || self.is_overloaded(now);
         if !is_split && !is_edge_late && !is_too_soon && self.is_healthy(Some(auditor), now) {
             self.suspicions.increment(now);
             self.replace_edge(index, "another relay is much faster at delivering events", now);

@@ -81,6 +81,7 @@ impl Links {
         {
             return None;
         }
+        let start = start.max(self.get_overload_end_time());
         let delay = 2 * MIN_TIMEOUT + self.dialer.get_handshake_duration() * HANDSHAKE_WAIT_RATIO;
         let time = start + delay * (1 << self.demand.trials.get(now).min(5));
         let is_usable = |entry: &RelayEntry| {

@@ -4,6 +4,7 @@ mod attempts;
 mod failover;
 mod heartbeats;
 mod listeners;
+mod overload;
 mod queue_delay;
 mod routes;
 mod suspicion;

@@ -157,12 +157,15 @@ impl Lookup {
         self.reads.get(&connection).is_some_and(Read::is_relay_overloaded)
     }
 
-    /// Starts the timeouts that are due to run, with the round trip of `link`.
-    pub fn start_timeouts(&mut self, link: &Link, now: Time) {
+    /// Starts the timeouts that are due to run, with the round trip of `link`. None ends in an overload.
+    pub fn start_timeouts(&mut self, link: &Link, overload_end_time: Time, now: Time) {
         if self.count_ended_reads() > 0 {
             let timeout = get_fallback_timeout(link.get_bounded_round_trip());
-            self.hedge_time.get_or_insert(now + link.get_timeout());
-            self.deadline.get_or_insert(now + timeout);
+            for (time, timeout) in
+                [(&mut self.hedge_time, link.get_timeout()), (&mut self.deadline, timeout)]
+            {
+                *time = Some(time.unwrap_or(now + timeout).max(overload_end_time));
+            }
         }
     }
 

@@ -178,7 +178,7 @@ impl Lookups {
                     route.in_flight.extend(request_id.map(|request_id| (request_id, user)));
                 }
                 if let Some(link) = links.get(connection) {
-                    lookup.start_timeouts(link, now);
+                    lookup.start_timeouts(link, links.get_overload_end_time(), now);
                 }
             }
         }

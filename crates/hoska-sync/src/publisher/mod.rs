@@ -182,6 +182,7 @@ impl Publisher {
         self.clocks.retain(|connection, _| links.get(*connection).is_some());
         self.failed_connections.retain(|connection| links.get(*connection).is_some());
         self.work.latency.local_delay = links.local_delay;
+        self.work.overload_end_time = links.get_overload_end_time();
         let newest = routes.iter().map(|route| route.connection).max();
         if newest > self.last_connection {
             self.last_connection = newest;

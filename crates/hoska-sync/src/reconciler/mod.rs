@@ -214,6 +214,11 @@ impl Reconciler {
         }
     }
 
+    /// Sets until when queries are expected to be late.
+    pub fn set_overload_end_time(&mut self, time: Time) {
+        self.table.overload_end_time = time;
+    }
+
     /// Adds or updates a topic, and compares the classes that the change affects.
     pub fn set_interest(&mut self, new: &TopicInterest) {
         let get_control = |interest: &TopicInterest| {

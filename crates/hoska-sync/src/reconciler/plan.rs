@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::Epoch;
+use hoska_wire::coverage::ReplicaMask;
 use rand::rngs::StdRng;
 
 use super::topic::Round;
@@ -58,6 +59,8 @@ pub(super) struct Goal {
     pub set_size: usize,
     /// Whether drafts wait for a read quorum. Otherwise its lack adds no load to busy replicas.
     pub needs_quorum: bool,
+    /// Whether the last round has met an overload, which makes replicas incomplete on every path.
+    pub is_overloaded: bool,
 }
 
 #[derive(Default)]
@@ -151,7 +154,7 @@ impl Plan {
         &self,
         paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
-        Goal { set_size, needs_quorum }: Goal,
+        Goal { set_size, needs_quorum, is_overloaded }: Goal,
         repetition_time: Time,
         is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
@@ -177,6 +180,8 @@ impl Plan {
                 Some(Time::ZERO)
             } else if is_complete || pending_paths.iter().copied().any(is_on_connection) {
                 None
+            } else if is_overloaded && !needs_quorum {
+                (!is_caught_up || role == ReplicaRole::Primary).then_some(repetition_time)
             } else if is_caught_up {
                 let time = if self.may_complete_pair(path) { Time::ZERO } else { repetition_time };
                 (role == ReplicaRole::Primary).then_some(time)
@@ -258,6 +263,13 @@ impl Plan {
                 .any(|other| other.relay == path.replica && other.replica == path.replica)
     }
 
+    /// Returns whether the answers on two disjoint paths include the control events of `replicas`.
+    pub fn covers_replicas(&self, replicas: ReplicaMask) -> bool {
+        has_disjoint_pair(
+            self.iter_finished(move |evidence, _| evidence.replicas & replicas == replicas),
+        )
+    }
+
     pub fn has_outcome(&self, path: Path) -> bool {
         self.outcomes.contains_key(&path)
     }
@@ -332,7 +344,7 @@ impl Plan {
     /// `is_selected` takes the evidence and `has_surplus`.
     fn iter_finished(
         &self,
-        is_selected: fn(Evidence, bool) -> bool,
+        is_selected: impl Fn(Evidence, bool) -> bool + Clone,
     ) -> impl Iterator<Item = Path> + Clone {
         self.outcomes.iter().filter_map(move |(path, outcome)| match *outcome {
             Outcome::Finished { evidence, has_surplus, .. } => {

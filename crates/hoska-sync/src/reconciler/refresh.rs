@@ -3,7 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hoska_wire::{Class, Topic};
+use hoska_wire::placement::get_partition;
+use hoska_wire::{Class, RelayId, Topic};
 
 use super::{QuerySink, Reconciler};
 use crate::path::Path;
@@ -78,12 +79,35 @@ impl Reconciler {
         self.exhaustive_topics = topics;
     }
 
+    /// Lists the reachable replicas if they are no read quorum, and two disjoint paths have each read
+    /// the control events of them all. One of those is honest, so further paths to them add nothing.
+    pub(super) fn list_covered_replicas(&self, topic: Topic) -> Vec<RelayId> {
+        let routes = self.routes();
+        if routes.iter().all(|route| route.unreachable_relays.is_empty()) {
+            return Vec::new();
+        }
+        let placement = self.topology.directory().get_placement(get_partition(&topic));
+        let is_reached = |(_, id): &(usize, RelayId)| {
+            routes.iter().any(|route| !route.unreachable_relays.contains(id))
+        };
+        let reached = placement.replicas().iter().copied().enumerate().filter(is_reached);
+        let (mask, ids): (Vec<_>, Vec<_>) = reached.unzip();
+        let is_covered = ids.len() < placement.quorums().read
+            && self.topics.get(&topic).is_some_and(|state| {
+                !state.interest.has_imports
+                    && state[Class::Control].plan.covers_replicas(mask.into_iter().collect())
+            });
+        if is_covered { ids } else { Vec::new() }
+    }
+
     /// Lists the paths on which no round of control events has ended.
     pub fn list_uncompared_paths(&mut self, topic: Topic) -> Vec<Path> {
         let plan = self.topics.get(&topic).map(|state| &state[Class::Control].plan);
         let paths = self.topology.list_paths(topic);
+        let covered_replicas = self.list_covered_replicas(topic);
         let paths = paths.iter().map(|(path, _)| *path);
         paths
+            .filter(|path| !covered_replicas.contains(&path.replica))
             .filter(|path| {
                 !plan.is_some_and(|plan| plan.has_outcome(*path) || plan.is_redundant(*path))
             })

@@ -139,6 +139,15 @@ impl Reconciler {
         pending_paths.retain(|path| Some(*path) != late_path);
         let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
         paths.retain(|(path, _)| !running.contains_key(path));
+        if class == Class::Control {
+            let covered_replicas = self.list_covered_replicas(topic);
+            paths.retain(|&(path, _)| {
+                !covered_replicas.contains(&path.replica)
+                    || plan.has_outcome(path)
+                    || plan.needs_round(path.connection)
+                    || plan.requests.contains_key(&path)
+            });
+        }
         let is_exhaustive = class == Class::Control && self.exhaustive_topics.contains(&topic);
         let mut rounds = plan.list_rounds(
             &paths,
@@ -146,6 +155,7 @@ impl Reconciler {
             Goal {
                 set_size: count_replicas(self.topology.directory()),
                 needs_quorum: class == Class::Control && self.is_preferred(topic),
+                is_overloaded: state.has_met_overload,
             },
             state.repetition_time,
             is_exhaustive,
@@ -336,6 +346,7 @@ impl Reconciler {
             let comparisons = state.list_comparisons(store, class)?;
             round.is_exact = comparisons.first().is_some_and(|(_, own)| *own == expected);
         }
+        state.has_met_overload = now < self.table.overload_end_time;
         state[class].was_inexact = !round.is_exact;
         let (has_imports, plan) = (state.interest.has_imports, &mut state[class].plan);
         let Round { path, has_surplus, may_upload, .. } = round;

@@ -164,6 +164,8 @@ pub(super) struct TopicState {
     /// When the classes without a confirmation are compared again.
     pub repetition_time: Time,
     repetition_count: u32,
+    /// Whether relays were overloaded when the latest round ended.
+    pub has_met_overload: bool,
     /// While the topic has imports, the uploaded events with two receipts. A full replica never
     /// gets them. Each is an event of the store, whose size bounds this set.
     pub saved_ids: BTreeSet<ShortId>,
@@ -192,6 +194,7 @@ impl TopicState {
             listed_retention_watermark: 0,
             repetition_time: Time::ZERO,
             repetition_count: 0,
+            has_met_overload: false,
             saved_ids: BTreeSet::new(),
         }
     }

@@ -252,3 +252,37 @@ fn members_that_reach_both_sides_of_a_partition_add_bounded_traffic() {
         "many members uploaded the same events"
     );
 }
+
+/// Returns the dials and queries of a device whose pages take 3 s, while `stating_count` of its two
+/// relays state an overload.
+fn count_added_load(stating_count: usize) -> (usize, usize) {
+    let (mut world, mut history) = (World::new(6), History::new(1, 10));
+    world.add_sender(&history);
+    let member = world.add_member(LinkProfile::REFERENCE, &history);
+    let connectivity = world.get_connectivity(member);
+    for id in [connectivity.edge, connectivity.standby].into_iter().flatten().take(stating_count) {
+        let relay = world.find_relay(id);
+        world.relays[relay].tamper =
+            Box::new(|frame| vec![RelayFrame::Overloaded { duration_ms: 5000 }, frame]);
+    }
+    world.set_offline(0, true);
+    // The change of the mode makes both relays send a frame.
+    world.set_low_power(member, true);
+    world.run_for(Duration::from_secs(1));
+    world.page_delay = Duration::from_secs(3);
+    world.traffic.clear();
+    request_event(&mut world, member, history.topic, history.add_messages(1)[0].id());
+    (world.traffic.get("Connect").map_or(0, |(count, _)| *count), world.traffic["Query"].0)
+}
+
+#[test]
+fn device_neither_hedges_nor_dials_while_two_relays_state_an_overload() {
+    let (dial_count, query_count) = count_added_load(2);
+    assert!(dial_count == 0 && query_count < count_added_load(0).1);
+}
+
+#[test]
+fn one_relay_cannot_stop_hedges_and_trials_by_stating_an_overload() {
+    assert!(count_added_load(0).0 > 0);
+    assert_eq!(count_added_load(1), count_added_load(0));
+}

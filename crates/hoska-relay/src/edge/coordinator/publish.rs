@@ -217,7 +217,8 @@ impl Coordinator {
         mut publish: PendingPublish,
         now: Time,
     ) {
-        let is_expired = now >= publish.started_at + PUBLISH_TIMEOUT;
+        let is_expired = now
+            >= publish.started_at + PUBLISH_TIMEOUT + self.context.load.get_timeout_allowance(now);
         if !publish.has_outcome {
             let stored_ids = publish.list_stored_ids();
             if !is_expired && stored_ids.is_empty() {
@@ -270,9 +271,10 @@ impl Coordinator {
         let is_live = |peer: Peer| {
             io.peers.is_responsive(peer) && !(is_stalled && io.peers.is_bypassed(&peer.id))
         };
+        let timeout = FALLBACK_REPLICA_TIMEOUT + self.context.load.get_timeout_allowance(now);
         let is_responsive = |attempt: &&Attempt| match &attempt.result {
             Some(result) => !matches!(result, Err(Refusal::Full { .. })),
-            None => is_live(attempt.peer) && now < attempt.started_at + FALLBACK_REPLICA_TIMEOUT,
+            None => is_live(attempt.peer) && now < attempt.started_at + timeout,
         };
         let responsive_count = peers.iter().filter(|peer| is_live(**peer)).count()
             + publish.attempts.iter().filter(is_responsive).count();

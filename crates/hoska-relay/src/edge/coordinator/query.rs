@@ -86,7 +86,7 @@ impl Coordinator {
         now: Time,
     ) {
         query.pending_replicas.retain(|peer| io.peers.is_responsive(*peer));
-        let allowance = io.peers.pressure().get_timeout_allowance();
+        let allowance = io.peers.get_timeout_allowance(now);
         let is_expired = now >= query.started_at + QUERY_TIMEOUT + allowance;
         // A slow page suggests congestion, which a second copy would add to.
         let is_page = matches!(query.request.query, Query::Read { .. } | Query::Fetch { .. });

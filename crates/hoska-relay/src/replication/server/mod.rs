@@ -29,7 +29,9 @@ use crate::cost::{get_publish_cost, get_query_cost};
 use crate::endpoint::Time;
 use crate::message::{Eligibility, Peer, PeerRequest, ReplicaInput};
 use crate::partition_set::PartitionSet;
-use crate::protocol::{CopyReport, PeerFrame, ReplicationFrame, Transfer, Watermark};
+use crate::protocol::{
+    CopyReport, PeerFrame, ReplicationFrame, Transfer, UnconfirmedControl, Watermark,
+};
 use crate::refusal::OVERLOADED;
 use crate::shares::{Requester, Shares};
 use crate::topology::Topology;
@@ -51,7 +53,7 @@ pub(crate) struct ReplicaServer {
     /// What the store's writer was last told.
     eligibility: Eligibility,
     /// For each link, the last [`crate::message::RouterInput::UnconfirmedControl`].
-    unconfirmed_control: BTreeMap<Peer, PartitionSet>,
+    unconfirmed_control: BTreeMap<Peer, UnconfirmedControl>,
 }
 
 impl ReplicaServer {
@@ -102,7 +104,7 @@ impl ReplicaServer {
     pub fn add_peer(&mut self, io: &mut Io, peer: Peer, now: Time) {
         io.workers.send_to_replica(ReplicaInput::LinkUp(peer));
         self.fallback_receipts.add_peer(peer);
-        self.unconfirmed_control.insert(peer, PartitionSet::ALL);
+        self.unconfirmed_control.insert(peer, UnconfirmedControl::for_new_link());
         self.catch_up.add_source(peer.id, io.peers.iter_linked().count() == 1, now);
         self.request_copy_report(io, peer);
     }
@@ -264,8 +266,8 @@ impl ReplicaServer {
         self.advance_pulls(io, peer, now);
     }
 
-    pub fn set_unconfirmed_control(&mut self, peer: Peer, partitions: PartitionSet) {
-        self.unconfirmed_control.entry(peer).and_modify(|current| *current = partitions);
+    pub fn set_unconfirmed_control(&mut self, peer: Peer, unconfirmed: UnconfirmedControl) {
+        self.unconfirmed_control.entry(peer).and_modify(|current| *current = unconfirmed);
     }
 
     /// Answers a request for a watermark, without waiting for the disk.
@@ -273,11 +275,13 @@ impl ReplicaServer {
         let Some(&unconfirmed) = self.unconfirmed_control.get(&peer) else { return };
         let topology = io.peers.topology();
         let own_partitions = topology.get_roles(&self.context.id).replica;
+        let partitions =
+            unconfirmed.partitions & own_partitions & topology.get_roles(&peer.id).replica;
         let watermark = Watermark {
             serial,
             directory_version: topology.directory().version,
             ineligible: own_partitions - self.eligibility.counting,
-            unconfirmed: unconfirmed & own_partitions & topology.get_roles(&peer.id).replica,
+            unconfirmed: UnconfirmedControl { partitions, ..unconfirmed },
         };
         io.peers.send_frame(peer, PeerFrame::Watermark(watermark.into()));
     }

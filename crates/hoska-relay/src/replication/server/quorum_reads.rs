@@ -23,6 +23,10 @@ use crate::workers::{Io, Workers};
 
 /// After this long, a query is answered with the replicas that it has. The edge waits longer.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+/// Under pressure, reads wait to share their requests. At half utilization, each link that was asked
+/// adds this much to the time until the next ones.
+const REQUEST_INTERVAL_PER_LINK: Duration = Duration::from_micros(100);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An admitted query.
 pub(super) struct Read {
@@ -44,6 +48,7 @@ pub(crate) struct QuorumReads {
     awaiting_pull: BTreeSet<(Peer, Topic, u64)>,
     /// The replicas whose last request precedes a read that needs them.
     due_requests: BTreeSet<Peer>,
+    next_request_time: Time,
     delays: BTreeMap<Peer, ResponseDelay>,
 }
 
@@ -109,7 +114,7 @@ impl PendingRead {
         // the third replica, so its deliveries need not wait for one that is as slow as a silent one.
         let has_majority = 2 * count > topology.get_replica_count();
         let max_delay = if has_majority { QUORUM_TIMEOUT / 2 } else { QUORUM_TIMEOUT };
-        let allowance = peers.pressure().get_timeout_allowance();
+        let allowance = peers.get_timeout_allowance(now);
         let is_late = |(peer, _): &(Peer, usize)| {
             peers.is_silent(*peer, now)
                 || delays.get(peer).is_some_and(|delay| delay.estimate(now) > max_delay + allowance)
@@ -147,14 +152,18 @@ impl QuorumReads {
         self.delays.remove(&peer);
     }
 
-    pub fn has_due_requests(&self) -> bool {
-        !self.due_requests.is_empty()
+    /// Returns when [`Self::request_watermarks`] next has work.
+    pub fn get_request_time(&self) -> Time {
+        if self.due_requests.is_empty() { Time::MAX } else { self.next_request_time }
     }
 
     /// Requests the watermarks for the reads that have started since the last call.
     pub fn request_watermarks(&mut self, peers: &mut Peers, now: Time) {
-        if self.has_due_requests() {
+        if now >= self.get_request_time() {
             let replicas = std::mem::take(&mut self.due_requests);
+            let interval = REQUEST_INTERVAL_PER_LINK * replicas.len() as u32;
+            self.next_request_time =
+                now + peers.pressure().scale_interval(interval).min(MAX_REQUEST_INTERVAL);
             for &peer in &replicas {
                 self.delays.entry(peer).or_default().sample.get_or_insert((self.last_serial, now));
             }
@@ -173,7 +182,7 @@ impl QuorumReads {
             let (topic, partition) = (read.request.topic, get_partition(&read.request.topic));
             let is_eligible = watermark.directory_version == read.coverage.directory_version
                 && !watermark.ineligible.contains(partition);
-            if is_eligible && watermark.unconfirmed.contains(partition) {
+            if is_eligible && watermark.unconfirmed.may_contain(&topic) {
                 self.awaiting_pull.insert((peer, topic, serial));
                 pulls.insert(topic, serial);
             } else {
