@@ -5,10 +5,10 @@ import { createECDH, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
-import { clickButton, findRow } from "../support/actions.js";
+import { clickButton } from "../support/actions.js";
 import { IS_FIREFOX } from "../support/browsers.js";
 import { waitUntil } from "../support/processes.js";
-import { testApp } from "./support/fixture.js";
+import { testApp, waitForTexts } from "./support/fixture.js";
 
 /** @import {Page} from "playwright-core" */
 
@@ -46,18 +46,17 @@ testApp("relays push for a frozen app and not for an open one", async (fixture, 
   const origin = `http://127.0.0.1:${/** @type {any} */ (service.address()).port}`;
   await fixture.network.configureRelays(`[push]\ncontact = "mailto:a@b"\nservices = ["${origin}"]`);
 
-  const { phone, laptop, groupId } = await fixture.startGroup();
+  const phone = await fixture.startPhone("Amina");
+  const laptop = await fixture.network.startDevice("Bao");
+  const groupId = await laptop.createGroup("Water", [phone]);
   const { page } = phone;
   await replacePushManager(page, `${origin}/amina`);
-  await page.goBack();
   await page.getByRole("button", { name: "Account and devices" }).click();
   await clickButton(page, "Notify while closed");
   await page.getByText("Relays will notify you").waitFor();
   const serverKey = Buffer.from(await page.evaluate(() => localStorage.serverKey.split(",")));
-  await page.keyboard.press("Escape");
-  await page.evaluate((groupId) => void (location.hash = groupId), groupId);
   await laptop.sendTexts(groupId, ["seen"]);
-  await findRow(page, "seen").waitFor();
+  await waitForTexts(phone, groupId, ["seen"]);
   await sleep(QUIET_PERIOD_MS);
   assert.equal(pushes.length, 0);
 
