@@ -72,6 +72,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [leases.md](leases.md): Leases instead of a round before each send
 - [link-bytes.md](link-bytes.md): Bytes per message under churn and in a partition
 - [live-commits.md](live-commits.md): Committing live messages
+- [locked-store.md](locked-store.md): A store that is locked with a passphrase
 - [membership-batches.md](membership-batches.md): Batches of membership changes
 - [membership-evaluation.md](membership-evaluation.md): Evaluating membership over a DAG
 - [membership-goals.md](membership-goals.md): Testing the goals of the membership rules
@@ -84,6 +85,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [message-verification.md](message-verification.md): Verifying messages
 - [missing-uploads.md](missing-uploads.md): Events that members have and relays lack
 - [no-implicit-readmission.md](no-implicit-readmission.md): No implicit readmission
+- [offboarding.md](offboarding.md): Off-boarding by the operator
 - [open-exclusions.md](open-exclusions.md): Excluding at once, and deciding later
 - [operator-files.md](operator-files.md): The operator's files
 - [outbox.md](outbox.md): The outbox and late sealing

@@ -27,6 +27,8 @@ pub enum ErrorCode {
     MethodNotAllowed,
     /// The device or its store is in another state than the operation requires.
     Conflict,
+    /// The store is locked, and the device does not have its passphrase.
+    Locked,
     /// The request body exceeds its limit.
     BodyTooLarge,
     /// The disk or a quota is full. Nothing was lost, and the request can be repeated.
@@ -101,6 +103,7 @@ impl From<hoska_device::Error> for Error {
     fn from(error: hoska_device::Error) -> Self {
         let code = match (error.category(), &error) {
             (_, hoska_device::Error::Stopped) => ErrorCode::Unavailable,
+            (_, hoska_device::Error::SecretRequired(_)) => ErrorCode::Locked,
             (_, hoska_device::Error::Io { source, .. }) => source.kind().into(),
             (ErrorCategory::InvalidArgument, _) => ErrorCode::InvalidArgument,
             (ErrorCategory::NotFound, _) => ErrorCode::NotFound,

@@ -18,6 +18,7 @@ pub mod feed;
 pub mod files;
 pub mod groups;
 pub mod messages;
+pub mod offboardings;
 mod openapi;
 pub mod operations;
 pub mod push;
@@ -31,6 +32,7 @@ pub mod rosters;
 pub mod sealing;
 mod search;
 pub mod storage;
+pub mod store_lock;
 mod text;
 pub mod transfer;
 pub mod urgent;
@@ -59,6 +61,8 @@ fn collect_routes() -> Routes {
     Routes::new()
         .merge(devices::build_routes())
         .merge(enrollment::build_routes())
+        .merge(offboardings::build_routes())
+        .merge(store_lock::build_routes())
         .merge(groups::build_routes())
         .merge(administration::build_routes())
         .merge(sealing::build_routes())

@@ -70,6 +70,9 @@ pub enum Error {
     /// Another process has the store open.
     #[error("the device store in {} is in use by another process", .0.display())]
     StoreLocked(PathBuf),
+    /// The store's files are encrypted, and the environment has no secret.
+    #[error("the device store in {} is locked, and needs its passphrase or key", .0.display())]
+    SecretRequired(PathBuf),
     /// The directory has no backup.
     #[error("{} has no backup", .0.display())]
     BackupMissing(PathBuf),
@@ -212,7 +215,9 @@ impl Error {
             Self::NotFound { .. } | Self::StoreMissing(_) | Self::BackupMissing(_) => {
                 ErrorCategory::NotFound
             }
-            Self::NotPermitted(_) | Self::AlreadySealed => ErrorCategory::NotPermitted,
+            Self::NotPermitted(_) | Self::AlreadySealed | Self::SecretRequired(_) => {
+                ErrorCategory::NotPermitted
+            }
             Self::NotLinked
             | Self::NotSynced(_)
             | Self::CompositionChanged

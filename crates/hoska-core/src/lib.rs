@@ -73,7 +73,7 @@ pub use self::device_core::{
 pub use self::engine::{
     DeletionCursor, Engine, ExportCursor, StagedStore, UsageScan, backup, preview_link,
 };
-pub use self::environment::Environment;
+pub use self::environment::{Environment, StoreSecret};
 pub use self::memory::change_batches::MAX_BATCH_DELAY;
 pub use self::permits::admission::Admission;
 pub use self::search::query::MessageSearch;

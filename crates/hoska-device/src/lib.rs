@@ -32,7 +32,7 @@ pub use hoska_base::{Error, ErrorCategory};
 pub use hoska_core::backup::{BACKUP_FILE_NAME, BackupSecret};
 pub use hoska_core::{
     Admission, DeletionCursor, Engine, Environment, ExportCursor, Limits, STORE_FORMAT_VERSION,
-    StagedStore, UsageScan, preview_link,
+    StagedStore, StoreSecret, UsageScan, preview_link,
 };
 pub use hoska_group::UserLog;
 pub use hoska_input::text;

@@ -71,7 +71,10 @@ impl NewDevice {
         platform: Arc<dyn Platform>,
         options: DeviceOptions,
     ) -> Result<Self, Error> {
-        let create_environment = || Environment::new(platform.clone(), rand::make_rng());
+        let create_environment = || Environment {
+            store_secret: store.secret.clone(),
+            ..Environment::new(platform.clone(), rand::make_rng())
+        };
         let (directory, environment) = (store.path(), create_environment());
         // A second name would win against the one that the approving user may choose.
         let is_named = matches!(mode, SetupMode::Enrollment { .. });

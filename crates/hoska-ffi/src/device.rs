@@ -4,9 +4,10 @@ use std::path::Path;
 
 use hoska_device::model::*;
 use hoska_device::sync::Connectivity;
-use hoska_device::{DeviceOptions, Engine, Environment, Error, LanOptions};
+use hoska_device::{DeviceOptions, Engine, Error, LanOptions};
 
 use crate::error::HoskaError;
+use crate::store_lock::{StoreSecret, build_environment};
 use crate::types::Download;
 
 /// A running device with its own thread. A write is durable when its method returns. A cancelled
@@ -26,14 +27,19 @@ impl Device {
 #[uniffi::export]
 impl Device {
     /// Opens and locks the store in `directory`, and connects to relays unless `offline` is set.
-    /// With `lan`, it also synchronizes directly with other devices.
-    #[uniffi::constructor(default(offline = false, lan = None))]
-    fn new(directory: &str, offline: bool, lan: Option<LanOptions>) -> Result<Self, HoskaError> {
+    /// With `lan`, it also synchronizes directly with other devices. A locked store needs its `secret`.
+    #[uniffi::constructor(default(offline = false, lan = None, secret = None))]
+    fn new(
+        directory: &str,
+        offline: bool,
+        lan: Option<LanOptions>,
+        secret: Option<StoreSecret>,
+    ) -> Result<Self, HoskaError> {
         for address in lan.iter().flat_map(|lan| &lan.peer_addresses) {
             hoska_wire::address::check_address(address)
                 .map_err(|error| HoskaError::InvalidArgument(format!("peer_addresses: {error}")))?;
         }
-        let engine = Engine::open(Path::new(directory), Environment::default())?;
+        let engine = Engine::open(Path::new(directory), build_environment(secret)?)?;
         let options =
             DeviceOptions { offline, lan: lan.unwrap_or_default(), ..DeviceOptions::default() };
         Ok(Self(hoska_device::Device::start(engine, options)?))

@@ -1,4 +1,4 @@
-//! Enrollment links, their requests, and this device's own request.
+//! Enrollment links, their requests, this device's own request, and off-boarded users.
 
 use hoska_device::Engine;
 use hoska_device::model::*;
@@ -99,6 +99,24 @@ struct EnrollmentStatus {
     own_request: Option<OwnRequest>,
 }
 
+#[uniffi::remote(Enum)]
+enum OffboardingState {
+    Removing,
+    AwaitingAdmin,
+    NeedsSuccessor,
+    Left,
+    Closed,
+    Removed,
+}
+
+#[uniffi::remote(Record)]
+struct Offboarding {
+    user_id: UserId,
+    name: String,
+    group_id: GroupId,
+    state: OffboardingState,
+}
+
 /// Returns what the enrollment link in `link` says about itself.
 #[uniffi::export]
 fn preview_enrollment_link(link: &str) -> Result<LinkPreview, HoskaError> {
@@ -107,6 +125,11 @@ fn preview_enrollment_link(link: &str) -> Result<LinkPreview, HoskaError> {
 
 #[uniffi::export]
 impl Device {
+    /// Lists the groups that have or had a user whom the operator has off-boarded.
+    async fn list_offboardings(&self) -> Result<Vec<Offboarding>, HoskaError> {
+        self.call(Engine::list_offboardings).await
+    }
+
     /// Returns whether this device can enroll people, and the state of its own request.
     async fn get_enrollment_status(&self) -> Result<EnrollmentStatus, HoskaError> {
         self.call(Engine::get_enrollment_status).await

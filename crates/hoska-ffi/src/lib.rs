@@ -16,6 +16,7 @@ mod record;
 mod sealing;
 mod search;
 mod storage;
+mod store_lock;
 mod text;
 mod transfer;
 mod types;

@@ -106,8 +106,19 @@ impl Device {
 }
 
 /// Creates a store in `directory` from the directory `backup`. `secret` is the backup's passphrase,
-/// or else the user's recovery key. This function writes to disk and blocks.
-#[uniffi::export]
-fn restore_backup(backup: &str, directory: &str, secret: String) -> Result<(), HoskaError> {
-    Ok(Engine::restore_backup(Path::new(backup), Path::new(directory), |_| Ok(secret))?)
+/// or else the user's recovery key. This function writes to disk and blocks. `store_secret` locks the new store.
+#[uniffi::export(default(store_secret = None))]
+fn restore_backup(
+    backup: &str,
+    directory: &str,
+    secret: String,
+    store_secret: Option<crate::store_lock::StoreSecret>,
+) -> Result<(), HoskaError> {
+    let environment = crate::store_lock::build_environment(store_secret)?;
+    Ok(Engine::restore_backup_in_environment(
+        Path::new(backup),
+        Path::new(directory),
+        |_| Ok(secret),
+        environment,
+    )?)
 }

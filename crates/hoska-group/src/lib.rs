@@ -59,7 +59,7 @@ pub use identity::{
 pub use identity::{
     Applicant, ENROLLMENT_LINK_PREFIX, EnrollmentAnswer, EnrollmentLink, EnrollmentRequest,
 };
-pub use identity::{find_contacts, normalize_characters};
+pub use identity::{OffboardingReport, RemovalState, find_contacts, normalize_characters};
 pub use membership::{
     ChangeSummary, Cutoff, Decision, DroppedUser, KeyView, Member, RosterEntry, SummaryKind,
     SyncProgress, View,

@@ -195,6 +195,8 @@ pub enum NoticeItem {
         /// The messages.
         ids: Vec<hoska_wire::ShortId>,
     },
+    /// In the topic of an off-boarded user, for the operator.
+    OffboardingReport(crate::OffboardingReport),
 }
 
 impl NoticeItem {

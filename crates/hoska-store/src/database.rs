@@ -21,6 +21,16 @@ pub const FILE_NAME: &str = "device.db";
 pub const JOURNAL_FILE_NAME: &str = "device.db-journal";
 /// SQLite's write-ahead log for the database.
 pub const WAL_FILE_NAME: &str = "device.db-wal";
+/// Every file that can have contents of the store.
+pub(crate) const ALL_FILE_NAMES: [&str; 7] = [
+    FILE_NAME,
+    JOURNAL_FILE_NAME,
+    WAL_FILE_NAME,
+    REWRITE_FILE_NAME,
+    crate::redo_log::FILE_NAME,
+    crate::redo_log::LEGACY_FILE_NAMES[0],
+    crate::redo_log::LEGACY_FILE_NAMES[1],
+];
 const REWRITE_FILE_NAME: &str = "device.db-rewrite";
 const PAGE_SIZE: usize = 4096;
 /// No statement is compiled twice. Values are always bound as parameters, so the program's source

@@ -8,6 +8,7 @@ use hoska_base::Error;
 use hoska_base::platform::{File, FileSystem, Metadata, OpenMode, Platform};
 use rusqlite::{Connection, OpenFlags};
 
+use crate::encryption::StoreKey;
 use crate::vfs_file::VfsFile;
 
 /// Opens the files of one directory by name. On a platform without a file system, only databases exist.
@@ -15,17 +16,43 @@ use crate::vfs_file::VfsFile;
 pub struct DataDirectory {
     platform: Arc<dyn Platform>,
     path: PathBuf,
+    /// That of a locked store.
+    key: Option<StoreKey>,
 }
 
 impl DataDirectory {
     /// Does not access the directory.
     pub fn new(platform: &Arc<dyn Platform>, path: &Path) -> Self {
-        Self { platform: Arc::clone(platform), path: path.to_owned() }
+        Self { platform: Arc::clone(platform), path: path.to_owned(), key: None }
     }
 
-    /// Returns another directory of the same platform.
+    /// Returns another directory of the same platform, without a key.
     pub fn with_path(&self, path: &Path) -> Self {
         Self::new(&self.platform, path)
+    }
+
+    /// Returns the same directory, whose databases and journals are encrypted with `key`.
+    pub fn with_key(&self, key: Option<&[u8; 32]>) -> Self {
+        Self { key: key.map(|key| StoreKey::new(&*self.platform, key)), ..self.clone() }
+    }
+
+    /// Returns the key of a locked store.
+    pub fn key(&self) -> Option<&StoreKey> {
+        self.key.as_ref()
+    }
+
+    fn get_vfs_name(&self) -> &std::ffi::CStr {
+        self.key.as_ref().map_or_else(|| self.platform.get_vfs_name(), StoreKey::get_vfs_name)
+    }
+
+    /// Excludes other processes that create or convert a store here, until the result is dropped.
+    pub fn lock(&self) -> Result<Box<dyn File>, Error> {
+        let file = self.open()?;
+        file.try_lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::StoreLocked(self.path.clone()),
+            _ => self.convert_error(error),
+        })?;
+        Ok(file)
     }
 
     /// Returns the path of the directory.
@@ -90,16 +117,12 @@ impl DataDirectory {
     /// Opens or creates a database through the platform's VFS.
     pub fn open_database(&self, name: &str) -> rusqlite::Result<Connection> {
         let path = self.get_database_path(name);
-        Connection::open_with_flags_and_vfs(
-            path,
-            OpenFlags::default(),
-            self.platform.get_vfs_name(),
-        )
+        Connection::open_with_flags_and_vfs(path, OpenFlags::default(), self.get_vfs_name())
     }
 
     /// Opens or creates a plain file through the platform's VFS.
     pub(crate) fn open_vfs_file(&self, name: &str) -> Result<VfsFile, Error> {
-        VfsFile::open(self.platform.get_vfs_name(), &self.get_database_path(name))
+        VfsFile::open(self.get_vfs_name(), &self.get_database_path(name))
     }
 
     /// Opens a database that must not change meanwhile. The connection ignores its WAL and takes no
@@ -110,7 +133,7 @@ impl DataDirectory {
         let uri =
             format!("file:{}?immutable=1", String::from_iter(bytes.map(|it| format!("%{it:02x}"))));
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-        Connection::open_with_flags_and_vfs(uri, flags, self.platform.get_vfs_name())
+        Connection::open_with_flags_and_vfs(uri, flags, self.get_vfs_name())
     }
 
     /// SQLite parses a path that starts with `file:` as a URI. It would then open another file than

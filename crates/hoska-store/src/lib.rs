@@ -3,6 +3,8 @@
 
 pub mod database;
 mod directory;
+pub mod encryption;
+pub mod key_file;
 pub mod redo_log;
 pub mod reserve;
 pub mod schema;

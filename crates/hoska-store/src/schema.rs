@@ -47,6 +47,7 @@ const MIGRATIONS: [&[&str]; 9] = [
         include_str!("schema/v9/corrections.sql"),
         include_str!("schema/v9/enrollment.sql"),
         include_str!("schema/v9/keys.sql"),
+        include_str!("schema/v9/offboarding.sql"),
     ],
 ];
 

@@ -186,6 +186,12 @@ impl Directory {
 }
 
 impl SignedDirectory {
+    /// Iterates over the off-boarded users that the directory claims. Only [`Self::verify`] authenticates them.
+    pub fn iter_user_tags(&self) -> impl Iterator<Item = PublicKey> {
+        let revocations = self.directory.revoked_credentials.iter().copied();
+        revocations.filter(|id| id.0.starts_with(crate::credential::USER_TAG_PREFIX))
+    }
+
     /// Returns the version that the directory claims. Only [`Self::verify`] authenticates it.
     pub fn get_version(&self) -> u64 {
         self.directory.version

@@ -72,8 +72,13 @@ impl Server {
     }
 
     /// Accepts connections until the future is dropped.
-    pub async fn serve(mut self, device: Device) -> Result<(), Error> {
+    pub async fn serve(self, device: Device) -> Result<(), Error> {
         let router = api::build_router(device, &self.endpoint.token);
+        self.serve_router(router).await
+    }
+
+    /// Like [`Self::serve`], with any router that has this server's token.
+    pub async fn serve_router(mut self, router: Router) -> Result<(), Error> {
         let token: Arc<str> = self.endpoint.token.into();
         let max_unauthenticated_count = get_max_unauthenticated_count();
         // Dropping a sender closes its connection, unless that has presented the token.

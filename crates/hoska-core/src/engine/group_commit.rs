@@ -64,6 +64,11 @@ impl SyncState {
         }
     }
 
+    /// Makes the engine refuse every operation.
+    pub fn stop(&mut self) {
+        self.has_failed = true;
+    }
+
     /// Returns the error to report for a failed commit. A failed fsync stops the engine.
     pub fn record_failure(&mut self, error: Error) -> Error {
         self.has_failed |= matches!(&error, Error::Store(cause)

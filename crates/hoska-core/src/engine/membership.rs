@@ -77,6 +77,7 @@ impl BindingStore for Engine {
     }
 
     fn record_binding_events(&mut self, ids: &[EventId]) -> Result<(), Error> {
+        self.recheck_offboardings();
         self.transact(|transaction| binding::record_binding_events(transaction, ids))
     }
 }

@@ -21,10 +21,12 @@ pub use self::enrollment::preview_link;
 pub use self::staging::StagedStore;
 pub use self::storage::{DeletionCursor, UsageScan};
 pub use self::transfer::ExportCursor;
+mod offboarding;
 mod queries;
 mod search;
 mod staging;
 mod storage;
+mod store_lock;
 mod sync_check;
 mod sync_store;
 mod transfer;
@@ -87,6 +89,7 @@ pub struct Engine {
     memory: Memory,
     upload_state: UploadState,
     group_caches: GroupCaches,
+    offboarding: offboarding::OffboardingChanges,
     workload: Workload,
     /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
     user_reviews:
@@ -200,8 +203,8 @@ impl Engine {
     }
 
     /// Opens a store and locks it against other processes.
-    pub fn open(directory: &Path, environment: Environment) -> Result<Self, Error> {
-        let directory = &DataDirectory::new(&environment.platform, directory);
+    pub fn open(directory: &Path, mut environment: Environment) -> Result<Self, Error> {
+        let directory = &store_lock::open_directory(directory, &mut environment)?;
         let may_be_overwritten = backup::copies::has_earlier_modification_times(directory);
         Reserve::prepare_open(directory)?;
         Self::load(directory, database::open(directory)?, environment, may_be_overwritten)
@@ -223,6 +226,7 @@ impl Engine {
         self.transact(|transaction| Profile::store_network(&transaction.gate, &network))?;
         self.upload_state.adopt_directory(&network);
         self.network = network;
+        self.load_offboarded_users();
         Ok(())
     }
 
@@ -253,6 +257,7 @@ impl Engine {
     pub(crate) fn has_pending_batches(&self) -> bool {
         self.gate.get_counts().pending > 0
             || self.memory.work.has_enrollment_work()
+            || self.memory.work.has_offboarding_work()
             || self
                 .memory
                 .work
@@ -269,6 +274,8 @@ impl Engine {
         self.tune_store(0)?;
         // Separate transactions, so that a group that cannot seal never rolls back a cascade.
         match self.gate.get_counts().pending {
+            // Drafts that are sealed afterwards follow the removals.
+            0 if self.memory.work.has_offboarding_work() => self.run_offboarding_work(),
             0 if self.memory.work.has_enrollment_work() => self.run_enrollment_work(),
             0 => self.transact(group_work::run_group_work),
             _ => self.transact(ingest::run_cascade),
@@ -285,14 +292,15 @@ impl Engine {
         network: &Network,
         secrets: &DeviceSecrets,
         user: Option<(&str, UserLog)>,
-        environment: Environment,
+        mut environment: Environment,
     ) -> Result<Self, Error> {
         let contact = user.map(|(name, log)| Contact { name: name.to_owned(), log });
         if let Some(contact) = &contact {
             check_length("name", contact.name.len(), MAX_NAME_LENGTH)?;
         }
 
-        let directory = &DataDirectory::new(&environment.platform, directory);
+        let directory = &store_lock::create_directory(directory, &mut environment)?;
+        environment.store_secret = None;
         let connection = database::create(directory, |connection| {
             Profile::insert_row(connection, secrets, contact.as_ref(), network)?;
             let linked_at_seconds = contact.is_some().then(|| environment.get_unix_seconds());
@@ -327,6 +335,7 @@ impl Engine {
             connection,
             backup_source: BackupSource::default(),
             directory: directory.clone(),
+            offboarding: Default::default(),
             workload: Workload::Live,
             user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,
@@ -341,6 +350,7 @@ impl Engine {
             engine.replay_records()?;
         }
         engine.detect_copy(may_be_overwritten)?;
+        engine.load_offboarded_users();
         engine.transact(|transaction| {
             // A full device must open.
             transaction.priority = Priority::Deletion;

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use hoska_base::Error;
 use hoska_base::platform::{File, Platform};
 use hoska_store::database::FILE_NAME;
-use hoska_store::{DataDirectory, database};
+use hoska_store::{DataDirectory, database, key_file};
 
 use crate::engine::Engine;
+use crate::environment::StoreSecret;
 
 const STAGING_DIRECTORY_NAME: &str = "partial-store";
 
@@ -20,6 +21,8 @@ pub struct StagedStore {
     staging: DataDirectory,
     /// Locked, so that two processes never share `staging`.
     directory_file: Box<dyn File>,
+    /// What [`Environment::store_secret`](crate::Environment::store_secret) should be for the new store.
+    pub secret: Option<StoreSecret>,
 }
 
 impl StagedStore {
@@ -30,17 +33,14 @@ impl StagedStore {
     ) -> Result<Self, Error> {
         let directory = DataDirectory::new(platform, directory);
         directory.create()?;
-        let directory_file = directory.open()?;
-        directory_file.try_lock().map_err(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => Error::StoreLocked(directory.path().to_owned()),
-            _ => directory.convert_error(error),
-        })?;
+        key_file::recover(&directory)?;
+        let directory_file = directory.lock()?;
         database::check_absent(&directory)?;
         let staging = directory.with_path(&directory.path().join(STAGING_DIRECTORY_NAME));
         remove_directory(&staging)
             .and_then(|()| staging.get_file_system()?.create_directory(staging.path()))
             .map_err(|source| directory.convert_error(source))?;
-        Ok(Self { directory, staging, directory_file })
+        Ok(Self { directory, staging, directory_file, secret: None })
     }
 
     /// Returns the directory in which to create the store.
@@ -55,6 +55,7 @@ impl StagedStore {
         database::checkpoint(&engine.connection)?;
         drop(engine);
         database::check_absent(&self.directory)?;
+        key_file::replace(&self.directory, key_file::read(&self.staging)?.as_deref())?;
         let [source, destination] =
             [&self.staging, &self.directory].map(|it| it.path().join(FILE_NAME));
         (self.directory.get_file_system())

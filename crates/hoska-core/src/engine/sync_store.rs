@@ -59,6 +59,7 @@ impl SyncStore for Engine {
     }
 
     fn finish_forwarding(&mut self, topic: Topic) -> Result<(), Error> {
+        self.recheck_offboardings();
         self.transact(|transaction| {
             match withheld_imports::sum_withheld(transaction, topic)?.is_empty() {
                 true => transaction.imports.record_saved_imports(topic, transaction.changes),
@@ -312,6 +313,7 @@ impl SyncStore for Engine {
     }
 
     fn record_uploads(&mut self, reports: &[UploadReport]) -> Result<(), Error> {
+        self.recheck_offboardings();
         self.transact(|transaction| {
             for report in reports {
                 for &position in &report.positions {

@@ -118,7 +118,11 @@ pub(super) fn process_notice(
             ) => {
                 return Ok(transaction.gate.hold(ready, link)?);
             }
-            Some(NoticeItem::Grant { .. } | NoticeItem::EnrollmentRequest(_)) => {}
+            Some(
+                NoticeItem::Grant { .. }
+                | NoticeItem::EnrollmentRequest(_)
+                | NoticeItem::OffboardingReport(_),
+            ) => {}
             Some(NoticeItem::EnrollmentAnswer { link, answer }) => {
                 enrollment::record_own_answer(transaction, sender, link, &answer)?;
             }

@@ -21,6 +21,7 @@ pub(super) fn update_contacts(
 ) -> Result<Vec<Contact>, Error> {
     let mut contacts = Vec::new();
     for (mut contact, inbox) in admission.get_entries().iter().cloned() {
+        crate::tasks::offboardings::Offboardings::new(*transaction.gate).check_contact(&contact)?;
         for envelope in notices::list_notices(transaction, inbox.topic())? {
             if let Some(log) = inbox.open_log(&envelope) {
                 known_logs::record_log(transaction, &log)?;

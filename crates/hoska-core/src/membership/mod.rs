@@ -10,6 +10,7 @@ pub(crate) mod exclusion_reviews;
 pub(crate) mod gaps;
 pub(crate) mod invitees;
 pub(crate) mod leaves;
+pub(crate) mod offboarding;
 pub(crate) mod queue;
 pub(crate) mod removals;
 pub(crate) mod repeated_invitations;

@@ -38,6 +38,8 @@ pub struct WorkQueue {
     are_exclusions_delivered: bool,
     /// Whether a request to an enrollment link, or the answer to this device's, has arrived.
     has_enrollment_work: bool,
+    /// Whether a group may have an off-boarded user that no check has seen.
+    has_offboarding_work: bool,
 }
 
 impl WorkQueue {
@@ -158,6 +160,14 @@ impl WorkQueue {
 
     pub fn set_enrollment_work_flag(&mut self, has_work: bool) {
         self.has_enrollment_work = has_work;
+    }
+
+    pub fn has_offboarding_work(&self) -> bool {
+        self.has_offboarding_work
+    }
+
+    pub fn set_offboarding_work_flag(&mut self, has_work: bool) {
+        self.has_offboarding_work = has_work;
     }
 
     pub fn may_have_unconfirmed_grants(&self) -> bool {

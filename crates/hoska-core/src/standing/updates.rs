@@ -118,6 +118,7 @@ fn update_standing(transaction: &mut Transaction, group: &Group) -> Result<(), E
     for log in group.list_encodable_logs(author.user) {
         merge_own_log(transaction, &log)?;
     }
+    crate::tasks::offboardings::queue_offboarding_check(transaction, topic)?;
     evaluate_unopened_events(transaction, group)?;
     announcements::apply_announcements(transaction, group)?;
     let stored = transaction.groups.find_epoch_range(topic)?;

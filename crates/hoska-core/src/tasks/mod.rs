@@ -6,6 +6,7 @@ pub(crate) mod change_reports;
 pub(crate) mod enrollment;
 pub(crate) mod lookup_states;
 pub(crate) mod lookups;
+pub(crate) mod offboardings;
 pub(crate) mod open_batches;
 pub(crate) mod queued_changes;
 pub(crate) mod queued_removals;

@@ -6,6 +6,7 @@ mod enrollment;
 mod link_claim;
 mod log;
 mod log_entry;
+mod offboarding;
 mod pasted;
 mod recovery;
 mod recovery_agreement;
@@ -20,6 +21,7 @@ pub use log::{
     LogError, LogSigner, MAX_LIVE_DEVICES, MAX_LOG_ENTRIES, MAX_LOG_SIZE, RevocationTarget, UserLog,
 };
 pub use log_entry::{Generation, GroupCutoff, LastSeen, LinkedDevice};
+pub use offboarding::{OffboardingReport, RemovalState};
 pub use pasted::{find_contacts, normalize_characters};
 pub use recovery::{RecoveryKey, UserId};
 use serde::{Deserialize, Serialize};

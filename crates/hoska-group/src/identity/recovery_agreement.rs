@@ -22,7 +22,11 @@ impl UserLog {
     /// Returns the public key of [`RecoveryKey::to_agreement_secret`], or `None` if the recovery key
     /// is not a point of the curve or has low order.
     pub fn get_recovery_agreement_key(&self) -> Option<[u8; 32]> {
-        let point = CompressedEdwardsY(self.recovery_key().0).decompress()?;
-        (!point.is_small_order()).then(|| point.to_montgomery().0)
+        convert_public_key(self.recovery_key())
     }
+}
+
+pub(super) fn convert_public_key(key: &hoska_wire::signature::PublicKey) -> Option<[u8; 32]> {
+    let point = CompressedEdwardsY(key.0).decompress()?;
+    (!point.is_small_order()).then(|| point.to_montgomery().0)
 }

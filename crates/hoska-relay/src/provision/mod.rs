@@ -110,6 +110,11 @@ impl Operator {
         Ok(Self { root, key, directory, credential })
     }
 
+    /// Returns the operator's key, which also opens the reports about off-boarded users.
+    pub fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
     /// Returns the current directory.
     pub fn directory(&self) -> &Directory {
         &self.directory
@@ -151,10 +156,17 @@ impl Operator {
 
     /// Makes relays refuse the credential whose public key is `credential_key`.
     pub fn revoke_credential(&mut self, credential_key: PublicKey) -> Result<(), ProvisionError> {
+        self.add_revocations(&[credential_key])
+    }
+
+    /// Revokes the keys of credentials and the tags of users in one version.
+    pub fn add_revocations(&mut self, ids: &[PublicKey]) -> Result<(), ProvisionError> {
         let _lock = self.lock_and_reload()?;
         let mut directory = self.directory.clone();
-        if !directory.revoked_credentials.contains(&credential_key) {
-            directory.revoked_credentials.push(credential_key);
+        for id in ids {
+            if !directory.revoked_credentials.contains(id) {
+                directory.revoked_credentials.push(*id);
+            }
         }
         self.save_directory(directory)
     }

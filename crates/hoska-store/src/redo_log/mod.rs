@@ -179,6 +179,11 @@ impl RedoLog {
         file.truncate().and_then(|()| file.sync())
     }
 
+    /// Closes the file, after which nothing can be appended.
+    pub fn close(&mut self) {
+        self.file = None;
+    }
+
     /// Refuses records until [`Self::reset`].
     pub fn suspend(&mut self) {
         self.event_count = MAX_EVENT_COUNT;

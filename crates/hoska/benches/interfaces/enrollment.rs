@@ -1,4 +1,4 @@
-//! Times the routes and commands for enrollment links.
+//! Times the routes and commands for enrollment links and off-boarding.
 
 use hoska::process::DeviceProcess;
 use hoska_device::model::*;
@@ -61,4 +61,23 @@ pub fn time_enrollment(timer: &Timer, fixture: &Fixture) -> Result {
     let create_link = |_| Ok(applicants[0].create_enrollment_link(&NewEnrollmentLink::default())?);
     let other_links = (0..RUN_COUNT).map(create_link).collect::<Result<Vec<_>>>()?;
     time_command("join", &|index| other_links[index].link.clone())
+}
+
+pub fn time_offboarding(timer: &Timer, fixture: &Fixture) -> Result {
+    let directory = fixture.get_path("offboarded");
+    let leaver = crate::fixture::start_user(&fixture.cluster, &directory)?.get_identity()?;
+    let mut admin = crate::fixture::start_user(&fixture.cluster, &fixture.get_path("admin"))?;
+    admin.restart(false)?;
+    admin.create_group(&build_group("Offboarded", leaver.contact.as_slice()))?;
+    let arguments = format!("{} --data-dir network", leaver.user_id.ok_or("no user")?);
+    timer.time_once("hoska network offboard", || {
+        fixture.run_command(&format!("network offboard {arguments}"))
+    })?;
+    fixture.run_command("network publish --data-dir network")?;
+    let read_status = || fixture.run_command(&format!("network offboard-status {arguments}"));
+    hoska::poll::wait_until("the removal is reported", std::time::Duration::from_secs(60), || {
+        Ok(read_status().ok())
+    })?;
+    timer.time("hoska network offboard-status", |_| read_status())?;
+    timer.time("GET /v1/offboardings", |_| Ok(admin.list_offboardings()?))
 }

@@ -13,6 +13,7 @@ mod fixture;
 mod routes;
 mod state;
 mod storage;
+mod store_lock;
 mod timer;
 
 use std::path::PathBuf;
@@ -49,6 +50,8 @@ fn main() -> Result {
     conversations::time_conversations(&timer, &fixture)?;
     administration::time_administration(&timer, &fixture)?;
     enrollment::time_enrollment(&timer, &fixture)?;
+    enrollment::time_offboarding(&timer, &fixture)?;
+    store_lock::time_store_lock(&timer, &mut fixture)?;
     commands::time_transfers(&timer, &fixture)?;
     storage::time_storage(&timer, &fixture)?;
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;

@@ -69,9 +69,35 @@ fn list_alerts(client: &Client, groups: &[GroupSummary]) -> Result<Vec<String>, 
         }),
     );
     alerts.extend(client.list_pending_exclusions()?.iter().map(format_pending_exclusion));
+    let offboardings = client.list_offboardings()?;
+    alerts.extend(offboardings.iter().filter_map(|it| format_offboarding(it, groups)));
     let open_groups = groups.iter().filter(|group| !group.is_closed);
     alerts.extend(open_groups.flat_map(list_group_alerts).flatten());
     Ok(alerts)
+}
+
+fn format_offboarding(offboarding: &Offboarding, groups: &[GroupSummary]) -> Option<String> {
+    let Offboarding { name, group_id, state, .. } = offboarding;
+    let (group, id) = (groups.iter().find(|it| it.group_id == *group_id)?, abbreviate_id(group_id));
+    let advice = match state {
+        OffboardingState::Removing => "Keep `hoska device` running with a connection.".to_owned(),
+        OffboardingState::AwaitingAdmin => {
+            "An admin's device removes them when it connects.".to_owned()
+        }
+        OffboardingState::NeedsSuccessor if group.direct => {
+            format!("Run `hoska group leave {id}`.")
+        }
+        OffboardingState::NeedsSuccessor => format!(
+            "Nobody can remove them. Run `hoska group create-successor {id}`, and close or leave this group."
+        ),
+        OffboardingState::Left | OffboardingState::Closed | OffboardingState::Removed => {
+            return None;
+        }
+    };
+    Some(format!(
+        "the operator has off-boarded {name:?}, who may still be in {:?}. {advice}",
+        group.name
+    ))
 }
 
 fn format_pending_exclusion(exclusion: &PendingExclusion) -> String {

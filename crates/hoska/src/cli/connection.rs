@@ -11,19 +11,26 @@ use hoska::endpoint::Endpoint;
 use hoska::poll::wait_until;
 use hoska::server::{Server, build_runtime};
 use hoska::{Error, ErrorCode};
-use hoska_device::{Device, DeviceOptions, Engine, Environment};
+use hoska_device::{Device, DeviceOptions, Engine, Environment, StoreSecret};
 use tokio::sync::oneshot;
 
 use super::output::Output;
+use super::passphrase::{read_new_passphrase, read_passphrase};
 
 /// Covers a device that is starting, and a short command that has the store open.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const PASSPHRASE_OPTION: &str = "--passphrase-file";
 
 #[derive(Args)]
 pub struct DataDirectory {
     /// The directory of the device's store
     #[arg(long = "data-dir", id = "data_dir", env = "HOSKA_DATA_DIR", value_name = "DIRECTORY")]
     pub path: PathBuf,
+    /// Read the passphrase of a locked store from this file instead of the terminal
+    #[arg(long, env = "HOSKA_PASSPHRASE_FILE", value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+    #[arg(skip)]
+    passphrase: std::cell::OnceCell<String>,
 }
 
 /// A client of the running device, or else of an offline device inside this process.
@@ -50,7 +57,9 @@ impl DataDirectory {
             if let Some(endpoint) = Endpoint::find(&self.path)? {
                 return Ok(Some(Access::Device(endpoint)));
             }
-            match Engine::open(&self.path, Environment::default()) {
+            let passphrase = self.is_store_locked()?.then(|| self.read_passphrase()).transpose()?;
+            let store_secret = passphrase.map(StoreSecret::from_passphrase);
+            match Engine::open(&self.path, Environment { store_secret, ..Environment::default() }) {
                 Err(hoska_device::Error::StoreLocked(_)) => Ok(None),
                 result => Ok(Some(Access::Store(Box::new(result?)))),
             }
@@ -58,6 +67,26 @@ impl DataDirectory {
         access.map_err(
             |error| if error.code == ErrorCode::Unavailable { locked_error() } else { error },
         )
+    }
+
+    pub fn is_store_locked(&self) -> Result<bool, Error> {
+        Ok(Engine::needs_store_secret(&self.path, &Environment::default())?)
+    }
+
+    /// Asks at most once.
+    pub fn read_passphrase(&self) -> Result<String, Error> {
+        if let Some(passphrase) = self.passphrase.get() {
+            return Ok(passphrase.clone());
+        }
+        let passphrase =
+            read_passphrase(self.passphrase_file.as_deref(), "Passphrase: ", PASSPHRASE_OPTION)?;
+        Ok(self.passphrase.get_or_init(|| passphrase).clone())
+    }
+
+    /// Returns the secret of a store that is about to be created, if it `is_locked`.
+    pub fn read_new_secret(&self, is_locked: bool) -> Result<Option<StoreSecret>, Error> {
+        let read = || read_new_passphrase(self.passphrase_file.as_deref(), PASSPHRASE_OPTION);
+        Ok(is_locked.then(read).transpose()?.map(StoreSecret::from_passphrase))
     }
 
     /// Opens the store in this process, and fails if `hoska device` is running.

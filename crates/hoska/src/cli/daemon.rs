@@ -4,9 +4,9 @@ use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 
 use clap::Args;
-use hoska::Error;
 use hoska::arguments::{parse_peer_address, parse_socket_address};
 use hoska::server::{Server, build_runtime};
+use hoska::{Error, api};
 use hoska_device::{Device, DeviceOptions, LanOptions};
 use serde_json::json;
 
@@ -54,12 +54,20 @@ pub struct RelayCommand {
 impl DeviceCommand {
     pub fn run(self) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        let mut engine = self.data_directory.open_store()?;
+        let mut engine = match self.data_directory.open_store() {
+            // The web client asks for the passphrase.
+            Err(error) if error.code == hoska::ErrorCode::Locked => None,
+            engine => Some(engine?),
+        };
         build_runtime()?.block_on(async {
             let termination = listen_for_termination()?;
-            let server = match self.port {
-                Some(port) => Server::bind(port).await?,
-                None => Server::bind_usual_port(engine.get_identity()?.device_id).await?,
+            let server = match (self.port, &mut engine) {
+                (Some(port), _) => Server::bind(port).await?,
+                (None, Some(engine)) => Server::bind_usual_port(engine.get_identity()?.device_id).await?,
+                (None, None) => {
+                    let hash = blake3::hash(std::path::absolute(directory)?.as_os_str().as_encoded_bytes());
+                    Server::bind_usual_port(hoska_device::model::DeviceId(hash.into())).await?
+                }
             };
             let lan = LanOptions {
                 listen_address: self.lan_listen,
@@ -72,7 +80,25 @@ impl DeviceCommand {
                 lan,
                 ..DeviceOptions::default()
             };
-            let device = Device::start(engine, options)?;
+            let (token, started) = (&server.endpoint().token, tokio::sync::watch::Sender::new(None));
+            let router = match engine {
+                Some(engine) => {
+                    let device = Device::start(engine, options)?;
+                    started.send_replace(Some(device.clone()));
+                    api::build_router(device, token)
+                }
+                None => {
+                    tracing::warn!("the store is locked; enter its passphrase in the web client, or run `hoska lock open`");
+                    api::build_locked_router(api::LockedDevice::new(directory.clone(), options, started.clone()), token)
+                }
+            };
+            let get_device = || started.borrow().clone();
+            let wait_for_stop = async {
+                drop(started.subscribe().wait_for(Option::is_some).await);
+                if let Some(device) = get_device() {
+                    device.wait_for_stop().await;
+                }
+            };
             let published_endpoint = server.endpoint().publish(directory)?;
             tracing::info!(url = server.endpoint().url, "device is ready");
             // The link yields the token, and must not end up in a log file.
@@ -82,13 +108,15 @@ impl DeviceCommand {
                 tracing::info!("`hoska web` prints the link to the web client");
             }
             let result = tokio::select! {
-                result = server.serve(device.clone()) => result,
+                result = server.serve_router(router) => result,
                 () = termination => Ok(()),
                 // The writer thread has panicked. Exiting lets a supervisor restart the device.
-                () = device.wait_for_stop() => Err(hoska_device::Error::Stopped.into()),
+                () = wait_for_stop => Err(hoska_device::Error::Stopped.into()),
             };
             drop(published_endpoint);
-            device.shutdown().await;
+            if let Some(device) = get_device() {
+                device.shutdown().await;
+            }
             result
         })
     }

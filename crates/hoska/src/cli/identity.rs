@@ -45,6 +45,9 @@ pub struct InitCommand {
     /// The name by which the user's devices list this one [default: the host name]
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     device_name: Option<String>,
+    /// Lock the store's files with a passphrase
+    #[arg(long)]
+    lock: bool,
 }
 
 #[derive(Args)]
@@ -74,7 +77,8 @@ struct NewIdentity {
 impl InitCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let network = self.network.as_deref().map(read_network_file).transpose()?;
-        let store = StagedStore::create(&self.data_directory.path)?;
+        let mut store = StagedStore::create(&self.data_directory.path)?;
+        store.secret = self.data_directory.read_new_secret(self.lock)?;
         let is_enrollment = network.is_none();
         let mode = match (network, self.name) {
             (None, name) => SetupMode::Enrollment { link: self.enroll.unwrap_or_default(), name },

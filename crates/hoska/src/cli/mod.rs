@@ -26,9 +26,12 @@ mod message_printer;
 mod messages;
 #[cfg(unix)]
 mod network;
+#[cfg(unix)]
+mod offboarding;
 mod outbox;
 mod output;
 mod parser;
+mod passphrase;
 mod reading;
 mod record;
 mod removals;
@@ -36,6 +39,7 @@ mod search;
 mod standard_output;
 mod status;
 mod storage;
+mod store_lock;
 mod transfer;
 
 use std::process::ExitCode;
@@ -123,6 +127,9 @@ enum Command {
     /// Show what takes space on this device, and delete it
     #[command(subcommand)]
     Storage(storage::StorageCommand),
+    /// Lock the store's files with a passphrase, against the loss of this machine
+    #[command(subcommand)]
+    Lock(store_lock::LockCommand),
     /// Write encrypted events to a file
     Export(transfer::ExportCommand),
     /// Read encrypted events from a file
@@ -208,6 +215,7 @@ impl Command {
             Self::Status(command) => command.run(output),
             Self::Held(command) => command.run(output),
             Self::Storage(command) => command.run(output),
+            Self::Lock(command) => command.run(output),
             Self::Export(command) => command.run(output),
             Self::Import(command) => command.run(output),
             Self::Backup(command) => command.run(output),
@@ -234,7 +242,10 @@ fn get_exit_code(code: ErrorCode) -> u8 {
         ErrorCode::Internal | ErrorCode::MethodNotAllowed => 1,
         ErrorCode::InvalidArgument | ErrorCode::BodyTooLarge => 2,
         ErrorCode::NotFound => 3,
-        ErrorCode::NotPermitted | ErrorCode::Unauthorized | ErrorCode::ForbiddenOrigin => 4,
+        ErrorCode::NotPermitted
+        | ErrorCode::Locked
+        | ErrorCode::Unauthorized
+        | ErrorCode::ForbiddenOrigin => 4,
         ErrorCode::Conflict => 5,
         ErrorCode::Unavailable => 6,
         ErrorCode::StorageFull => 7,

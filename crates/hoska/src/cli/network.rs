@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::cluster::{RelayReport, print_reports, request_from_relays};
 use super::lookup::find_unique;
+use super::offboarding::{parse_user, print_status};
 use super::output::Output;
 
 #[derive(Subcommand)]
@@ -45,6 +46,18 @@ pub enum NetworkCommand {
         #[arg(long)]
         unlisted: bool,
     },
+    /// Revoke a person's credentials from enrollment links, and make admins' devices remove that person
+    ///
+    /// This is permanent for the user ID. Then run `publish` and `offboard-status`.
+    Offboard {
+        #[command(flatten)]
+        user: OffboardedUser,
+        /// Also revoke this credential from `issue-credential`, by name or ID. May be repeated
+        #[arg(long)]
+        credential: Vec<String>,
+    },
+    /// Show what relays and devices have confirmed of an off-boarding; exit with 6 if any is pending
+    OffboardStatus(OffboardedUser),
     /// Create a key and configuration for new relays, and add them to the directory
     AddRelay(NewRelays),
     /// Move a relay's events to the other relays while it keeps running
@@ -101,6 +114,14 @@ pub struct ExistingRelay {
     relay: String,
 }
 
+#[derive(Args)]
+pub struct OffboardedUser {
+    #[command(flatten)]
+    root: OperatorDirectory,
+    /// The person's whole user ID, or a contact
+    user: String,
+}
+
 impl NetworkCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         match self {
@@ -122,6 +143,17 @@ impl NetworkCommand {
                 let mut operator = root.open()?;
                 operator.revoke_credential(find_credential(&operator, &credential, unlisted)?)?;
                 print_new_version(&operator, output)
+            }
+            Self::Offboard { user: OffboardedUser { root, user }, credential } => {
+                let mut operator = root.open()?;
+                let keys = credential.iter().map(|query| find_credential(&operator, query, false));
+                let mut ids = keys.collect::<Result<Vec<_>, _>>()?;
+                ids.push(hoska_wire::credential::derive_user_tag(&parse_user(&user)?.0));
+                operator.add_revocations(&ids)?;
+                print_new_version(&operator, output)
+            }
+            Self::OffboardStatus(OffboardedUser { root, user }) => {
+                print_status(&root.open()?, parse_user(&user)?, output)
             }
             Self::AddRelay(NewRelays { root, relays }) => {
                 let mut operator = root.open()?;

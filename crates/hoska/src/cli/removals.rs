@@ -43,7 +43,7 @@ fn describe_refusal(group: &GroupDetails, own_user_id: Option<UserId>) -> &'stat
     }
 }
 
-/// Creates a group with the name and the members of `group_id`, except `omitted_members` and a
+/// Creates a group with the name and the members of `group_id`, except `omitted_members`, off-boarded users and a
 /// removed creator who is back.
 pub fn create_successor(
     connection: &Connection,
@@ -55,6 +55,7 @@ pub fn create_successor(
     let omitted_ids = omitted_members.iter().map(|it| find_member(connection, group_id, it));
     let mut omitted_ids = omitted_ids.collect::<Result<BTreeSet<_>, _>>()?;
     omitted_ids.extend(connection.get_identity()?.user_id);
+    omitted_ids.extend(connection.list_offboardings()?.iter().map(|it| it.user_id));
     let blocker = group.summary.sealing_blocker.iter();
     let reverted = blocker.filter(|it| it.kind == BlockerKind::RevertedExclusion);
     omitted_ids.extend(reverted.flat_map(|it| &it.user_ids));

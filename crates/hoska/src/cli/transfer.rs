@@ -65,6 +65,9 @@ pub struct RestoreCommand {
     data_directory: DataDirectory,
     /// The directory that `hoska backup` wrote
     backup: PathBuf,
+    /// Lock the new store with a passphrase. For a copy of a locked store, it is that of the original
+    #[arg(long)]
+    lock: bool,
 }
 
 impl ExportCommand {
@@ -168,7 +171,14 @@ impl BackupCommand {
 impl RestoreCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
         let directory = &self.data_directory.path;
-        Engine::restore_backup(&self.backup, directory, |secret| read_secret(secret, output))?;
+        let store_secret = self.data_directory.read_new_secret(self.lock)?;
+        let environment = hoska_device::Environment { store_secret, ..Default::default() };
+        Engine::restore_backup_in_environment(
+            &self.backup,
+            directory,
+            |secret| read_secret(secret, output),
+            environment,
+        )?;
         let line = format!("Restored {}", directory.display());
         output.print(&json!({ "directory": directory.to_string_lossy() }), [line])
     }

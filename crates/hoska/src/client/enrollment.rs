@@ -1,4 +1,4 @@
-//! Enrollment links and their requests.
+//! Enrollment links and their requests, and off-boarded users.
 
 use hoska_device::model::{
     DeviceId, EnrollmentLink, EnrollmentRequest, EnrollmentStatus, LinkId, LinkPreview,
@@ -13,6 +13,14 @@ use crate::api::enrollment::{
 };
 
 impl Client {
+    /// Lists the groups that have or had a user whom the operator has off-boarded.
+    pub fn list_offboardings(&self) -> Result<Vec<hoska_device::model::Offboarding>, Error> {
+        Ok(self
+            .0
+            .get::<crate::api::offboardings::OffboardingList>("/v1/offboardings")?
+            .offboardings)
+    }
+
     /// Returns whether the device can enroll people, and the state of its own request.
     pub fn get_enrollment_status(&self) -> Result<EnrollmentStatus, Error> {
         self.0.get("/v1/enrollment")

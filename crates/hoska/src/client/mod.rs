@@ -11,6 +11,7 @@ mod reading;
 mod record;
 mod sealing;
 mod storage;
+mod store_lock;
 mod transport;
 mod wait;
 

@@ -74,6 +74,7 @@ testEachScreen("a user scans a link, and learns that it was revoked", async (fix
   await clickButton(page, "Revoke the link");
   await clickButton(page, "Revoke");
   await baoPage.getByText("The link was revoked").waitFor();
+  await page.getByRole("status").getByText("Revoked · 0 of 100 used").waitFor();
   assert(await page.getByLabel("Your enrollment link").isHidden());
 });
 

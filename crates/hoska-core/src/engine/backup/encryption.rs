@@ -48,14 +48,7 @@ impl BackupRecipient {
     }
 
     pub(super) fn from_passphrase(passphrase: String) -> Result<Self, Error> {
-        check_length("passphrase", passphrase.len(), MAX_PASSPHRASE_LENGTH)?;
-        // `hoska restore` reads one line.
-        if passphrase.trim().is_empty() || passphrase.contains(['\r', '\n']) {
-            return Err(Error::from_argument("passphrase", "expected one line that is not blank"));
-        }
-        let mut recipient = scrypt::Recipient::new(passphrase.trim().into());
-        recipient.set_work_factor(WORK_FACTOR);
-        Ok(Self(Box::new(recipient)))
+        Ok(Self(Box::new(build_passphrase_recipient(&passphrase)?)))
     }
 
     /// Returns a writer that encrypts into `output`.
@@ -65,11 +58,22 @@ impl BackupRecipient {
     }
 }
 
+pub fn build_passphrase_recipient(passphrase: &str) -> Result<scrypt::Recipient, Error> {
+    check_length("passphrase", passphrase.len(), MAX_PASSPHRASE_LENGTH)?;
+    // `hoska restore` reads one line.
+    if passphrase.trim().is_empty() || passphrase.contains(['\r', '\n']) {
+        return Err(Error::from_argument("passphrase", "expected one line that is not blank"));
+    }
+    let mut recipient = scrypt::Recipient::new(passphrase.trim().into());
+    recipient.set_work_factor(WORK_FACTOR);
+    Ok(recipient)
+}
+
 /// The encodings of one typed passphrase, which differ between keyboards and editors.
-struct PassphraseForms(Vec<Zeroizing<String>>);
+pub struct PassphraseForms(Vec<Zeroizing<String>>);
 
 impl PassphraseForms {
-    fn new(passphrase: &str) -> Self {
+    pub fn new(passphrase: &str) -> Self {
         let text = passphrase.trim_start_matches('\u{feff}').trim();
         let mut forms = Vec::new();
         for form in [

@@ -69,6 +69,7 @@ impl BackupSource {
         let mut chunk = Vec::with_capacity(CHUNK_SIZE as usize);
         file.seek(SeekFrom::Start(offset))?;
         file.take(CHUNK_SIZE).read_to_end(&mut chunk)?;
+        directory.key().inspect(|key| key.decrypt_pages(offset, &mut chunk));
         Ok(chunk)
     }
 }

@@ -17,9 +17,14 @@ use crate::engine::backup::{BACKUP_FILE_NAME, CHUNK_SIZE};
 use crate::engine::staging::StagedStore;
 use crate::environment::Environment;
 
-/// The files of a store that is not encrypted.
-const STORE_FILE_NAMES: [&str; 4] =
-    [FILE_NAME, JOURNAL_FILE_NAME, WAL_FILE_NAME, redo_log::FILE_NAME];
+/// The files of a copied data directory.
+const STORE_FILE_NAMES: [&str; 5] = [
+    hoska_store::key_file::FILE_NAME,
+    FILE_NAME,
+    JOURNAL_FILE_NAME,
+    WAL_FILE_NAME,
+    redo_log::FILE_NAME,
+];
 
 impl Engine {
     /// Creates a store in `directory` from the directory `backup`, both on the platform of
@@ -54,12 +59,13 @@ fn stage_archive(
     backup: &DataDirectory,
     staging: &DataDirectory,
     read_secret: impl FnOnce(BackupSecret) -> Result<String, Error>,
-    environment: Environment,
+    mut environment: Environment,
 ) -> Result<Engine, Error> {
     let archive = &backup.path().join(BACKUP_FILE_NAME);
     let file = backup.open_file(BACKUP_FILE_NAME, OpenMode::Read);
     let file = file.map_err(|source| Error::from_io(archive, source))?;
     let (plaintext, owner) = decrypt_backup(archive, BufReader::new(file), read_secret)?;
+    let staging = &crate::engine::store_lock::create_directory(staging.path(), &mut environment)?;
     copy_file(plaintext, archive, staging, FILE_NAME)?;
     let engine = open_checked_store(staging, archive, environment)?;
     // Anyone with the user's contact can encrypt a store of their own to the recovery key.
@@ -119,11 +125,15 @@ fn copy_file(
 ) -> Result<(), Error> {
     let convert_error = |error| staging.convert_file_error(name, error);
     let mut file = staging.open_file(name, OpenMode::Create).map_err(convert_error)?;
-    let mut buffer = vec![0; CHUNK_SIZE as usize];
+    let (mut chunk, mut offset) = (Vec::with_capacity(CHUNK_SIZE as usize), 0);
     loop {
-        match reader.read(&mut buffer).map_err(|error| convert_read_error(source, error))? {
-            0 => return file.sync().map_err(convert_error),
-            length => file.write_all(&buffer[..length]).map_err(convert_error)?,
+        chunk.clear();
+        let result = reader.by_ref().take(CHUNK_SIZE).read_to_end(&mut chunk);
+        if result.map_err(|error| convert_read_error(source, error))? == 0 {
+            return file.sync().map_err(convert_error);
         }
+        staging.key().inspect(|key| key.encrypt_pages(offset, &mut chunk));
+        file.write_all(&chunk).map_err(convert_error)?;
+        offset += CHUNK_SIZE;
     }
 }

@@ -243,6 +243,11 @@ fn find_warnings(
             invitees::classify_users(transaction, group_id, iter_contacts(rows))?.into_iter();
         removed_users.extend(statuses.filter(|it| it.1 == InviteeStatus::Removed).map(|it| it.0));
     }
+    for user in rows.iter().filter_map(RequestRow::find_user) {
+        if crate::tasks::offboardings::Offboardings::new(*transaction.gate).is_offboarded(user)? {
+            removed_users.insert(user);
+        }
+    }
     let find_warning = |row: &RequestRow| {
         let is_removed = row.find_user().is_some_and(|user| removed_users.contains(&user));
         let is_late = row.received_at_seconds >= issued.link.get_expiry_seconds();

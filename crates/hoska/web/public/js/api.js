@@ -43,7 +43,9 @@ export function isOutcomeUnknown(error) {
  * @param {unknown} error
  */
 export function isUnanswered(error) {
-  return isOutcomeUnknown(error) || hasErrorCode(error, "unauthorized");
+  return (
+    isOutcomeUnknown(error) || ["unauthorized", "locked"].some((it) => hasErrorCode(error, it))
+  );
 }
 
 export function createTimeoutError() {
@@ -133,6 +135,29 @@ export class Api {
   /** @returns {Promise<number>} The expired events that the device did not merely carry. */
   async countOwnExpired() {
     return (await this.#requestJson("GET", "held/expired")).count;
+  }
+
+  /** @returns {Promise<boolean>} */
+  async isStoreLocked() {
+    return (await this.#requestJson("GET", "store-lock")).is_locked;
+  }
+
+  /**
+   * @param {string | undefined} current
+   * @param {string} passphrase
+   */
+  async setStoreLock(current, passphrase) {
+    await this.#request("PUT", "store-lock", { current_passphrase: current, passphrase });
+  }
+
+  /** @param {string} passphrase */
+  async removeStoreLock(passphrase) {
+    await this.#request("DELETE", "store-lock", { passphrase });
+  }
+
+  /** @param {string} passphrase */
+  async unlockStore(passphrase) {
+    await this.#request("POST", "unlock", { passphrase });
   }
 
   /** @returns {Promise<Model.LinkedDevice[]>} */

@@ -1,4 +1,4 @@
-/** @file The routes under `/v1/enrollment`, and their types. */
+/** @file The routes under `/v1/enrollment` and `/v1/offboardings`, and their types. */
 
 /**
  * @typedef {"sending" | "pending" | "approved" | "declined" | "link_revoked" | "link_used_up"
@@ -52,6 +52,8 @@
  * @property {OwnRequest | null} own_request
  */
 
+/** @typedef {{user_id: string, name: string, group_id: string, state: string}} Offboarding */
+
 export const LINK_PREFIX = "hoska-enroll-";
 
 export class EnrollmentApi {
@@ -70,6 +72,11 @@ export class EnrollmentApi {
   /** @returns {Promise<EnrollmentStatus>} */
   getStatus() {
     return this.#requestJson("GET", "enrollment");
+  }
+
+  /** @returns {Promise<Offboarding[]>} */
+  async listOffboardings() {
+    return (await this.#requestJson("GET", "offboardings")).offboardings;
   }
 
   /** @param {string} link */

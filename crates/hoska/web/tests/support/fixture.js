@@ -75,6 +75,11 @@ export class Fixture {
     return device;
   }
 
+  /** @param {string[]} commandArguments */
+  runOperatorCommand(...commandArguments) {
+    return this.#shared.network.runOperatorCommand(...commandArguments);
+  }
+
   issueCredential() {
     return this.#shared.network.issueCredential();
   }

@@ -346,20 +346,20 @@ export class Network {
     await rm(this.directory, { recursive: true, force: true });
   }
 
+  /** @param {string[]} commandArguments Those of `hoska network`. */
+  async runOperatorCommand(...commandArguments) {
+    const directory = `--data-dir=${join(this.directory, "relays")}`;
+    await promisify(execFile)(BINARY, ["network", ...commandArguments, directory]);
+  }
+
   /** Issues a credential, and returns its network file and the function that revokes it. */
   async issueCredential() {
     const name = `credential-${randomUUID()}`;
     const networkFile = join(this.directory, `${name}.json`);
-    const runCommand = (/** @type {string[]} */ ...commandArguments) =>
-      promisify(execFile)(BINARY, [
-        "network",
-        ...commandArguments,
-        `--data-dir=${join(this.directory, "relays")}`,
-      ]);
-    await runCommand("issue-credential", "--output", networkFile);
+    await this.runOperatorCommand("issue-credential", "--output", networkFile);
     const revokeCredential = async () => {
-      await runCommand("revoke-credential", name);
-      await runCommand("publish");
+      await this.runOperatorCommand("revoke-credential", name);
+      await this.runOperatorCommand("publish");
     };
     return { networkFile, revokeCredential };
   }

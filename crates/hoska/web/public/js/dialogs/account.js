@@ -19,6 +19,7 @@ import { openDeviceLinkDialog, openLinksDialog } from "./enrollment-links.js";
 import { openJoinDialog } from "./join.js";
 import { createScanButton } from "./scanner.js";
 import { openStorageDialog } from "./storage.js";
+import { openStoreLockDialog } from "./store-lock.js";
 
 /** @import {LinkedDevice} from "../model.js" */
 /** @import {Store} from "../state/store.js" */
@@ -85,6 +86,7 @@ export function openAccountDialog(store) {
       addButton,
       linkButton,
       createButton("Reset devices", () => openResetDialog(store), { icon: "key" }),
+      createButton("Passphrase", () => openStoreLockDialog(store), { icon: "lock" }),
       createButton("Storage", () => openStorageDialog(store), { icon: "file" }),
       createNotificationsButton(),
       ...store.extraAccountButtons,

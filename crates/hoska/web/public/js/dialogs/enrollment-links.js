@@ -1,7 +1,7 @@
 /** @file Creates enrollment links, shows them, and decides about their requests. */
 
 import { KeyedList, createBox, createElement, createText, setChildren } from "../dom.js";
-import { formatCount, formatDate, formatError, formatTime } from "../format.js";
+import { formatCount, formatDate, formatError } from "../format.js";
 import { createQrCard } from "../views/qr-code.js";
 import { createButton, createField, createLines } from "../views/widgets.js";
 import { keepUpdated, openConfirmation, openDialog, openFormDialog, runLocked } from "./dialog.js";
@@ -80,7 +80,7 @@ function getTitle({ kind, label }) {
 
 /** @param {Link} link */
 function describeLink({ state, expires_at_ms, approved_count, max_uses, pending_count }) {
-  const expiry = `Until ${formatDate(expires_at_ms)}, ${formatTime(expires_at_ms)}`;
+  const expiry = `Until ${formatDate(expires_at_ms)}`;
   const details = [
     state === "active" ? expiry : STATE_LABELS[state],
     `${approved_count} of ${max_uses} used`,

@@ -25,6 +25,7 @@ async function openSuccessorDialog(store, groupId) {
   const removedIds = sealing_blocker?.kind === "reverted_exclusion" ? sealing_blocker.user_ids : [];
   const choices = members
     .filter(({ user_id }) => user_id !== store.ownUserId)
+    .filter(({ user_id }) => !store.offboardings.some((it) => it.user_id === user_id))
     .toSorted((a, b) => a.name.localeCompare(b.name))
     .map((member) => ({
       member,

@@ -38,6 +38,8 @@ export class Store {
   pendingExclusions = [];
   /** @type {import("../enrollment-api.js").EnrollmentStatus | null} */
   enrollment = null;
+  /** @type {import("../enrollment-api.js").Offboarding[]} */
+  offboardings = [];
   /**
    * Why the latest refresh failed.
    * @type {ApiError | null}
@@ -202,7 +204,11 @@ export class Store {
     // Read after the members, so that a removal never looks complete while it is pending.
     const pendingExclusions = identity.user_id ? await this.api.listPendingExclusions() : [];
     const leavingIds = await this.#listLeavingGroups(buildConversations(groups, identity.user_id));
-    this.enrollment = await this.api.enrollment.getStatus();
+    const { enrollment } = this.api;
+    [this.enrollment, this.offboardings] = await Promise.all([
+      enrollment.getStatus(),
+      enrollment.listOffboardings(),
+    ]);
     this.identity = identity;
     this.urgent = urgent;
     this.pendingExclusions = pendingExclusions;

@@ -4,12 +4,14 @@ import { openNewConversationDialog } from "../dialogs/new-conversation.js";
 import { openOwnContactDialog } from "../dialogs/account.js";
 import { closeUnprotectedDialogs } from "../dialogs/dialog.js";
 import { describeOwnRequest, openJoinDialog } from "../dialogs/join.js";
+import { createUnlockForm } from "../dialogs/store-lock.js";
 import { createBox, createElement, createParagraph, createText } from "../dom.js";
 import { describeUnconfirmedInput } from "../state/notices.js";
 import { ConversationView } from "./conversation.js";
 import { suspendClicks } from "./double-clicks.js";
 import { EnrollmentBar } from "./enrollment-bar.js";
 import { MembershipBar } from "./membership-bar.js";
+import { OffboardingBar } from "./offboarding-bar.js";
 import { PendingExclusions } from "./pending-exclusions.js";
 import { createQrCard } from "./qr-code.js";
 import { readScrollPosition } from "./scroll-position.js";
@@ -31,6 +33,7 @@ export class App {
   #membershipBar;
   #pendingExclusions;
   #enrollmentBar;
+  #offboardingBar;
   #main = createElement("main");
   #welcome;
   #screenName = "";
@@ -54,6 +57,7 @@ export class App {
     this.#membershipBar = new MembershipBar(store);
     this.#pendingExclusions = new PendingExclusions(store);
     this.#enrollmentBar = new EnrollmentBar(store);
+    this.#offboardingBar = new OffboardingBar(store);
     this.#welcome = createWelcome(store);
     this.#main.append(this.#welcome);
     store.changeListeners.add(() => this.#update());
@@ -102,6 +106,11 @@ export class App {
         const heading = texts.length > 0 && createElement("p", { className }, hint);
         return [createPanel("Open the current link", text, command, heading, ...texts)];
       });
+    } else if (failure?.code === "locked") {
+      const text = "It receives no messages until you enter its passphrase.";
+      this.#showScreen("locked", () => [
+        createPanel("Hoska is locked", text, createUnlockForm(this.#store)),
+      ]);
     } else if (!identity) {
       const text = failure?.message ?? "";
       if (failure) this.#showScreen("failed", () => [createPanel("Hoska cannot start", text)]);
@@ -125,6 +134,7 @@ export class App {
         ...this.#store.extraBars,
         this.#membershipBar.element,
         this.#pendingExclusions.element,
+        this.#offboardingBar.element,
         this.#enrollmentBar.element,
         createBox("panes", this.#sidebar.element, this.#main),
       ]);
@@ -164,6 +174,7 @@ export class App {
     this.#urgentBar.update();
     this.#membershipBar.update();
     this.#enrollmentBar.update();
+    this.#offboardingBar.update();
     this.#pendingExclusions.update(() => true, 1);
     this.#welcome.querySelector(".actions")?.toggleAttribute("hidden", isRevoked);
     const unmuted = conversations.filter(({ isMuted }) => !isMuted);
