@@ -119,6 +119,14 @@ impl Dialer {
         self.candidates = entries.into_iter().map(to_candidate).collect();
     }
 
+    /// Lists the relays that become the edge and the standby while none fails.
+    pub fn list_preferred_relays(&self) -> Vec<RelayId> {
+        let mut entries = self.candidates.iter().map(|it| &it.entry).filter(|it| !it.is_draining);
+        let Some(edge) = entries.next() else { return Vec::new() };
+        let standby = entries.min_by_key(|entry| entry.zone == edge.zone);
+        [edge].into_iter().chain(standby).map(|entry| entry.id).collect()
+    }
+
     /// Returns the best usable relay and when to dial it, which is `now` or later.
     ///
     /// Each of `queued_count` handshakes that a relay has accepted and not answered doubles the

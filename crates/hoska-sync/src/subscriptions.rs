@@ -76,6 +76,10 @@ impl Subscriptions {
         })
     }
 
+    pub fn count_topics(&self) -> usize {
+        self.interests.len()
+    }
+
     pub fn is_subscribed(&self, topic: Topic) -> bool {
         self.interests.get(&topic).is_some_and(|interest| interest.mode == TopicMode::Subscribed)
     }

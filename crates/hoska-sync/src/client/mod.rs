@@ -266,6 +266,11 @@ impl Client {
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
         self.discard_oversized_pages(now);
         self.relieve_downlink(now);
+        self.links.rebalance(
+            self.subscriptions.count_topics(),
+            self.reconciler.is_caught_up(),
+            now,
+        );
         self.links.advance(now);
         self.follow_outage(store, now);
         let is_receiving = !self.arrivals.is_empty();

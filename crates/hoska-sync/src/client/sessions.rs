@@ -146,7 +146,7 @@ impl Client {
         self.reconciler.set_overload_end_time(self.links.get_overload_end_time());
         let mut new_connections = Vec::new();
         for connection in routes.iter().map(|route| route.connection) {
-            let is_edge = Some(connection) == edge && self.pause_end_time.is_none();
+            let is_edge = self.links.is_delivering(connection) && self.pause_end_time.is_none();
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
             match self.sessions.get_mut(&connection) {
                 Some(session) if session.mode == mode => continue,

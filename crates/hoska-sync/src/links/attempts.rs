@@ -224,7 +224,7 @@ impl Links {
             .then_some(Need::Listener)
     }
 
-    fn find_subscribed(&self, relay: RelayId) -> Option<ConnectionId> {
+    pub(super) fn find_subscribed(&self, relay: RelayId) -> Option<ConnectionId> {
         self.iter_subscribed().find(|(_, link)| link.relay == relay).map(|(id, _)| id)
     }
 

@@ -30,7 +30,7 @@ const HANDSHAKE_WAIT_RATIO: u32 = 4;
 pub(super) struct Demand {
     /// Since when work has been waiting without a new listener, and when it last did.
     wait_period: Option<(Time, Time)>,
-    is_work_waiting: bool,
+    pub is_work_waiting: bool,
     /// Each doubles the wait for the next.
     trials: RecentCount,
 }

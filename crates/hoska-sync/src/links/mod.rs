@@ -6,6 +6,7 @@ mod heartbeats;
 mod listeners;
 mod overload;
 mod queue_delay;
+mod rebalance;
 mod routes;
 mod suspicion;
 mod unreachable;
@@ -20,6 +21,7 @@ use rand::rngs::StdRng;
 use self::failover::Probe;
 use self::listeners::Demand;
 use self::queue_delay::QueueMeter;
+use self::rebalance::Rebalancer;
 use self::unreachable::UnreachableRelays;
 use crate::backoff::RecentCount;
 use crate::dialer::{ABANDON_TIMEOUT, Dialer};
@@ -52,6 +54,7 @@ pub(super) struct Links {
     unreachable: UnreachableRelays,
     directory: RankedDirectory,
     dialer: Dialer,
+    rebalancer: Rebalancer,
     /// The first relays that were dialed since [`Self::expedite_attempts`].
     awaited_relays: Option<Vec<RelayId>>,
     /// The relays that have closed a connection before its `Welcome` since the device was last admitted,
@@ -83,6 +86,7 @@ impl Links {
             unreachable: UnreachableRelays::default(),
             directory: RankedDirectory::default(),
             dialer: Dialer::new(inbox, rng),
+            rebalancer: Rebalancer::new(inbox),
             awaited_relays: None,
             refusing_relays: BTreeMap::new(),
             credential: network.credential.clone(),
@@ -133,6 +137,7 @@ impl Links {
         match network.verify_directory() {
             Ok(directory) => {
                 self.dialer.adopt_directory(directory);
+                self.rebalancer.preferred_relays = self.dialer.list_preferred_relays();
                 self.directory = RankedDirectory::new(directory.clone());
                 for link in self.links.values_mut() {
                     link.is_serving =

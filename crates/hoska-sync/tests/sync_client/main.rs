@@ -15,6 +15,7 @@ mod orphans;
 mod overload;
 mod publishing;
 mod quorums;
+mod rebalance;
 mod reconnect;
 mod sealing;
 mod store;
