@@ -26,9 +26,11 @@ pub(super) fn get_fallback_timeout(round_trip: Duration) -> Duration {
 #[derive(Default)]
 pub(super) struct Confirmations {
     confirmed: BTreeSet<(Topic, Class)>,
-    /// The topics with a round of control events. The value is `None` once it waits for no further one.
-    fallbacks: BTreeMap<Topic, Option<Fallback>>,
-    /// Those of them whose rounds have read a quorum.
+    /// The topics with a round of control events that wait for a further one.
+    fallbacks: BTreeMap<Topic, Fallback>,
+    /// The other topics with such a round. A step does not visit them.
+    settled_topics: BTreeSet<Topic>,
+    /// Those of both whose rounds have read a quorum.
     quorum_topics: BTreeSet<Topic>,
     is_suspended: bool,
 }
@@ -51,11 +53,10 @@ impl Confirmations {
         now: Time,
     ) {
         if class == Class::Control && is_confirmed {
-            self.fallbacks.insert(topic, None);
-            self.report_state(store, topic);
-        } else if class == Class::Control {
+            self.settle_topic(store, topic);
+        } else if class == Class::Control && !self.settled_topics.contains(&topic) {
             let fallback = Fallback { time: now + timeout, max_time: now + 2 * timeout };
-            self.fallbacks.entry(topic).or_insert(Some(fallback));
+            self.fallbacks.entry(topic).or_insert(fallback);
         }
         if is_confirmed
             && self.confirmed.insert((topic, class))
@@ -79,26 +80,24 @@ impl Confirmations {
         is_downloading: impl Fn(Topic) -> bool,
         now: Time,
     ) {
-        let mut due_topics = Vec::new();
-        for (&topic, entry) in &mut self.fallbacks {
-            let is_due = |fallback: &mut Fallback| {
-                now >= if is_downloading(topic) { fallback.max_time } else { fallback.time }
-            };
-            due_topics.extend(entry.take_if(is_due).map(|_| topic));
+        let due = self.fallbacks.iter().filter(|(topic, fallback)| {
+            now >= if is_downloading(**topic) { fallback.max_time } else { fallback.time }
+        });
+        for topic in Vec::from_iter(due.map(|(topic, _)| *topic)) {
+            self.settle_topic(store, topic);
         }
-        due_topics.into_iter().for_each(|topic| self.report_state(store, topic));
     }
 
     /// No topic is synced while every connection is silent.
     pub fn set_suspended(&mut self, store: &mut impl SyncStore, is_suspended: bool) {
         if std::mem::replace(&mut self.is_suspended, is_suspended) != is_suspended {
-            self.fallbacks.keys().for_each(|topic| self.report_state(store, *topic));
+            let topics = self.fallbacks.keys().chain(&self.settled_topics);
+            topics.for_each(|topic| self.report_state(store, *topic));
         }
     }
 
     pub fn get_deadline(&self, now: Time) -> Option<Time> {
-        let fallbacks = self.fallbacks.values().flatten();
-        fallbacks
+        (self.fallbacks.values())
             .map(|fallback| if now < fallback.time { fallback.time } else { fallback.max_time })
             .min()
     }
@@ -119,12 +118,19 @@ impl Confirmations {
         self.reset_messages(store, topic);
         self.confirmed.remove(&(topic, Class::Control));
         self.fallbacks.remove(&topic);
+        self.settled_topics.remove(&topic);
         self.quorum_topics.remove(&topic);
         self.report_state(store, topic);
     }
 
+    fn settle_topic(&mut self, store: &mut impl SyncStore, topic: Topic) {
+        self.fallbacks.remove(&topic);
+        self.settled_topics.insert(topic);
+        self.report_state(store, topic);
+    }
+
     fn report_state(&self, store: &mut impl SyncStore, topic: Topic) {
-        let is_settled = self.fallbacks.get(&topic).is_some_and(Option::is_none);
+        let is_settled = self.settled_topics.contains(&topic);
         let is_partial = !is_settled && self.quorum_topics.contains(&topic);
         store.set_control_synced(topic, (is_settled || is_partial) && !self.is_suspended);
         store.set_control_partial(topic, is_partial);

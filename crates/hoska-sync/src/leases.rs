@@ -230,6 +230,9 @@ impl Leases {
         links: &Links,
         subscriptions: &Subscriptions,
     ) -> Result<Vec<(Topic, SyncTime)>, Error> {
+        if self.changed_topics.is_empty() && !self.connections.values().any(|it| it.is_renewed) {
+            return Ok(Vec::new());
+        }
         let relay_count = count_replicas(links.directory()).clamp(1, 2);
         let (mut renewals, changed_topics) = (Vec::new(), std::mem::take(&mut self.changed_topics));
         for (connection, state) in &mut self.connections {

@@ -3,10 +3,12 @@
 //! An event that is named and does not arrive is fetched. One that arrives and that a connection
 //! does not name may be missing at that connection's replicas, so the topic is compared there.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hoska_wire::{Envelope, ShortId, Topic};
+use smallvec::SmallVec;
 
 use crate::store::SyncStore;
 use crate::{ConnectionId, Time};
@@ -18,6 +20,8 @@ const NAMING_TIMEOUT: Duration = Duration::from_millis(3500);
 const OVERLOAD_DELAY: Duration = Duration::from_secs(3);
 /// The most events that are tracked. Beyond it, new events are not checked for their names.
 const MAX_EVENT_COUNT: usize = 8192;
+/// A larger table shrinks after a burst.
+const MIN_CAPACITY: usize = 16;
 /// The most announced IDs that wait for their events. Beyond it, the topic is compared instead.
 const MAX_ANNOUNCED_COUNT: usize = 64 << 10;
 /// A longer page is part of a backlog, for which its last event stands.
@@ -33,16 +37,19 @@ pub(super) struct Announcement {
     pub is_overdue: bool,
 }
 
+/// Mostly the edge and the standby.
+pub(super) type Connections = SmallVec<[ConnectionId; 2]>;
+
 enum EventState {
     /// With the connections that have named it.
-    Announced(Vec<ConnectionId>),
+    Announced(Connections),
     /// With the connections that have not.
-    Arrived(Topic, Vec<ConnectionId>),
+    Arrived(Topic, Connections),
 }
 
 #[derive(Default)]
 pub(super) struct Streams {
-    events: BTreeMap<ShortId, EventState>,
+    events: HashMap<ShortId, EventState>,
     /// When each key of `events` is removed.
     expiries: VecDeque<(Time, ShortId)>,
     /// When each arrival must have been named.
@@ -62,7 +69,7 @@ impl Streams {
         &mut self,
         supplier: ConnectionId,
         envelopes: &[Envelope],
-        list_streams: impl Fn(&Envelope) -> Vec<ConnectionId>,
+        list_streams: impl Fn(&Envelope) -> Connections,
         now: Time,
     ) {
         let is_backlog = envelopes.len() > MAX_LIVE_PAGE_LENGTH;
@@ -140,6 +147,9 @@ impl Streams {
         while let Some((_, id)) = self.expiries.pop_front_if(|(time, _)| *time <= now) {
             self.events.remove(&id);
         }
+        if self.events.capacity() > 4 * self.events.len().max(MIN_CAPACITY) {
+            self.events.shrink_to(2 * self.events.len());
+        }
         if !streams.is_empty() {
             self.cancel_checks(|topic, connection| streams.contains(&(topic, connection)));
         }
@@ -178,7 +188,7 @@ impl Streams {
         now: Time,
     ) -> Option<&mut EventState> {
         if self.events.len() < MAX_EVENT_COUNT && !self.events.contains_key(&id) {
-            self.events.insert(id, EventState::Announced(Vec::new()));
+            self.events.insert(id, EventState::Announced(Connections::new()));
             // An announced event can arrive late, and then waits for its other names.
             self.expiries.push_back((now + 3 * NAMING_TIMEOUT, id));
         }
