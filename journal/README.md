@@ -101,6 +101,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [quorum-reads-in-storms.md](quorum-reads-in-storms.md): Quorum reads and probes behind a saturated uplink
 - [quorums-on-devices.md](quorums-on-devices.md): Read quorums on devices
 - [read-state.md](read-state.md): Read state and urgent marks
+- [rebalancing.md](rebalancing.md): Devices return to new and restarted relays
 - [recovery-inbox.md](recovery-inbox.md): How a new device reaches groups that do not know it
 - [relay-fan-out.md](relay-fan-out.md): Fan-out
 - [relay-leads.md](relay-leads.md): The leads in tests/reproductions/relay and tests/reproductions/operator that concern relays
