@@ -26,7 +26,8 @@ const RETRY_DELAY: Range<Duration> = Duration::from_secs(5)..Duration::from_secs
 const MEMORY: Duration = Duration::from_secs(2 * 3600);
 const MAX_MOVE_DOUBLING_COUNT: u32 = 4;
 const MAX_RETRY_DOUBLING_COUNT: u32 = 8;
-/// A backlog postpones a move by at most this long, because a relay can prolong one.
+/// A backlog or an overload postpones a move by at most this long. A relay can prolong the first, and
+/// the moves may be what ends the second.
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(60);
 /// The former edge delivers for this long beside the new one, so that no event waits for a comparison.
 const OVERLAP_DURATION: Duration = Duration::from_secs(1);
@@ -106,7 +107,7 @@ impl Links {
             return;
         };
         let start_time = self.rebalancer.get_start_time(topic_count, now);
-        let is_busy = !is_caught_up || self.demand.is_work_waiting;
+        let is_busy = !is_caught_up || self.demand.is_work_waiting || self.is_overloaded(now);
         if now < start_time + if is_busy { MAX_BUSY_DELAY } else { Duration::ZERO }
             || self.rebalancer.overlap.is_some()
             || !self.is_stable(now)
