@@ -9,10 +9,10 @@ use hoska_device::model::{BlockerKind, GroupDetails, Role};
 use hoska_wire::Topic;
 
 use super::blockers::list_hidden_exclusions;
-use super::membership_gaps::{count_missed_messages, is_dropped_under};
+use super::membership_gaps::{count_missed_messages, is_dropped_under, list_standing_grants};
 use super::reachability::list_sides;
 use super::{DELIVERY_TIMEOUT, ensure};
-use crate::model::{EventSet, History, Id};
+use crate::model::{EventSet, Id};
 use crate::scenario::Step;
 use crate::{Simulation, Summary, Violation};
 
@@ -57,7 +57,7 @@ fn check_draft(
             BlockerKind::Dropped => {
                 let (user, events) = (record.author.user, &admin.control_events[&topic]);
                 history.evaluate_view(events).dropped_users.contains(&user)
-                    && can_restore_user(history, admin.author.user, user, events)
+                    && can_restore_user(simulation, admin.author.user, user, events)
             }
             BlockerKind::RevertedExclusion => {
                 !admin.list_reverted_users(history, topic).is_empty()
@@ -111,7 +111,7 @@ fn check_restoration(
         let record = &simulation.records[device];
         let events = &record.control_events[&topic];
         let is_dependent =
-            |&user: &Id| !can_restore_user(&simulation.history, record.author.user, user, events);
+            |&user: &Id| !can_restore_user(simulation, record.author.user, user, events);
         if events.len() == control_count && !gaps.is_empty() && gaps.iter().all(is_dependent) {
             summary.count("restorations refused as not independent", 1);
             continue;
@@ -127,12 +127,17 @@ fn check_restoration(
 }
 
 /// Returns whether `admin` can independently restore each key that `user` has missed while dropped.
-fn can_restore_user(history: &History, admin: Id, user: Id, events: &EventSet) -> bool {
-    let grants = Vec::from_iter(events.iter().filter(|&&id| history.get_control(id).grants(user)));
+fn can_restore_user(simulation: &Simulation, admin: Id, user: Id, events: &EventSet) -> bool {
+    let (history, mut grants) =
+        (&simulation.history, list_standing_grants(simulation, user, events));
+    // A readmission also restores a user whose only grants are void.
+    if grants.is_empty() {
+        grants.extend(events.iter().filter(|&&id| history.get_control(id).grants(user)));
+    }
     let is_missed = |&key: &Id| {
         history.get_control(key).get_authority().is_none()
             && !history.is_entitled(user, key, events)
-            && grants.iter().any(|&&grant| is_dropped_under(history, user, grant, key))
+            && grants.iter().any(|&grant| is_dropped_under(history, user, grant, key))
     };
     events.iter().copied().filter(is_missed).all(|key| history.can_restore(admin, key, events))
 }

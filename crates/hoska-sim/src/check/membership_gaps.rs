@@ -34,12 +34,7 @@ pub fn count_missed_messages(
     }
     let (view, mut missed_counts) = (history.evaluate_view(events), BTreeMap::new());
     for &user in &view.members {
-        let grants = Vec::from_iter(events.iter().copied().filter(|&id| {
-            history.get_control(id).grants(user)
-                && (!view.is_void(id)
-                    || history.find_event(id).is_some_and(|it| was_saved_first(simulation, it)))
-                && view.iter_removals(user, id).all(|it| view.is_void(it))
-        }));
+        let grants = list_standing_grants(simulation, user, events);
         for (&key, count) in &message_counts {
             let is_dropped = |&grant: &Id| is_dropped_under(history, user, grant, key);
             if !history.is_entitled(user, key, events) && grants.iter().any(is_dropped) {
@@ -54,4 +49,15 @@ pub fn count_missed_messages(
 pub fn is_dropped_under(history: &History, user: Id, grant: Id, key: Id) -> bool {
     let past = &history.get_control(grant).past | &history.get_control(key).past;
     history.evaluate_view(&past).dropped_users.contains(&user)
+}
+
+/// Lists the grants of `user` that are not void or were saved first, and that only void removals end.
+pub fn list_standing_grants(simulation: &Simulation, user: Id, events: &EventSet) -> Vec<Id> {
+    let (history, view) = (&simulation.history, simulation.history.evaluate_view(events));
+    Vec::from_iter(events.iter().copied().filter(|&id| {
+        history.get_control(id).grants(user)
+            && (!view.is_void(id)
+                || history.find_event(id).is_some_and(|it| was_saved_first(simulation, it)))
+            && view.iter_removals(user, id).all(|it| view.is_void(it))
+    }))
 }

@@ -262,7 +262,10 @@ impl History {
             {
                 let items = self.get_control(event).operation.list_amendments().iter();
                 // An event can have a cutoff and a time for each exclusion of the user.
-                let mut items = items.skip_while(|other| !std::ptr::eq(*other, item));
+                let mut items = (items.skip_while(|other| !std::ptr::eq(*other, item)).skip(1))
+                    .take_while(
+                        |it| !matches!(it, Amendment::Cutoff { user: next, .. } if *next == user),
+                    );
                 let time = items.find_map(|item| match *item {
                     Amendment::CutoffTime { user: target, unix_seconds } if target == user => {
                         Some(unix_seconds)
