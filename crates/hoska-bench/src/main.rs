@@ -71,6 +71,11 @@ enum Command {
     Run(RunOptions),
     /// Validate a scenario and print the load that it makes
     Describe(DescribeOptions),
+    /// Run a relay again on its store, after its node has lost power
+    RestartRelay {
+        /// The relay's directory in the run's work directory, such as hoska-bench-1a2b3c/relay-3
+        directory: PathBuf,
+    },
     #[command(hide = true)]
     Worker(WorkerOptions),
 }
@@ -126,6 +131,7 @@ fn prepare_command(command: Command, directory: &Path) -> Result<LocalBoxFuture<
         Command::Describe(options) => {
             async move { commands::describe_scenario(&options) }.boxed_local()
         }
+        Command::RestartRelay { directory } => relay::restart(directory).boxed_local(),
         Command::Worker(_) => unreachable!("main runs workers without a directory or a runtime"),
     })
 }

@@ -13,7 +13,7 @@ use crate::channel::{read_message, write_message};
 use crate::check::{Checker, Links, MissingSends, Outcomes, compute_sample_interval};
 use crate::clock::{Micros, RunClock, get_time};
 use crate::device::plan::{DevicePlan, Phase, Progress};
-use crate::node::{Clients, NetworkAccess, Node, Tracker, UsageMeter};
+use crate::node::{Clients, JoinRamp, NetworkAccess, Node, Tracker, UsageMeter};
 use crate::packets::PacketNetwork;
 use crate::record::{Record, read_record};
 use crate::report::{Measurements, Promise, add_thread_times};
@@ -58,13 +58,10 @@ impl DeviceShard {
         let plans = provision_devices(node, access, tracker).await?;
         eprintln!("provisioned {} devices in {:.1?}", plans.len(), start.elapsed());
         node.phase_log.finish_phase("provisioning");
-        let ramp = Duration::from_secs_f64(node.schedule.scenario.population.join_ramp_s);
-        let interval = ramp.div_f64(plans.len().max(1) as f64);
-        // A random phase keeps the nodes from starting their devices at the same instants.
-        let ramp_start = tokio::time::Instant::now() + interval.mul_f64(rand::random());
+        let ramp = JoinRamp::start(&node.schedule.scenario, plans.len());
         let mut devices = Vec::new();
         for (slot, plan) in plans.into_iter().enumerate() {
-            tokio::time::sleep_until(ramp_start + interval * slot as u32).await;
+            ramp.wait_for_slot(slot).await;
             devices.push(DeviceProcess::spawn(plan, slot, tracker).await?);
         }
         let mut shard = Self {

@@ -41,13 +41,14 @@ struct NetworkFiles {
     /// One for each region, with its own credential.
     networks: Vec<Network>,
     operator_key: SigningKey,
-    relays: Vec<PlannedRelay>,
+    relay_keys: Vec<SigningKey>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+/// What node 0 generates for the node of one relay. It contains whole directories, so sending each
+/// to all nodes would grow with the cube of the number of relays.
+#[derive(Serialize, Deserialize)]
 struct PlannedRelay {
     bundle: RelayBundle,
-    key: SigningKey,
     directories: VecDeque<Network>,
 }
 
@@ -61,19 +62,22 @@ impl RelayHost {
             None => node.layout.gather_addresses(&mut node.hub, relay_count).await?,
         };
         let generate = || create_network(&node.directory.join("operator"), scenario, &addresses);
-        let files = (node.layout.index == 0).then(generate).transpose()?;
+        let (files, plans) = (node.layout.index == 0).then(generate).transpose()?.unzip();
         let files = node.hub.exchange(files.map(|files| (None, files))).await?.pop();
         let files = files.context("node 0 sent no network")?;
+        let plans = plans.into_iter().flatten().enumerate();
+        let plans = plans.map(|it| (Some(node.layout.get_relay_node(it.0)), it));
+        let plans = node.hub.exchange(plans).await?;
 
         let mut relays = Vec::new();
-        for (core_set, index) in node.layout.list_local_relays(relay_count).into_iter().enumerate()
+        for (core_set, (index, PlannedRelay { bundle, directories })) in
+            plans.into_iter().enumerate()
         {
             let directory = node.directory.join(format!("relay-{index}"));
             let proxy = plan_proxy(scenario, &files, index, &addresses[index])?;
             let namespace = node.packets.as_ref().map(|packets| packets.get_relay_namespace(index));
             let core_count = scenario.relays.cores;
             let worker = WorkerOptions { role: Role::Relay, core_count, core_set, namespace };
-            let PlannedRelay { bundle, directories, .. } = files.relays[index].clone();
             let mut relay = Relay::install(bundle, &directory, proxy, worker)?;
             if namespace.is_none() && !needs_proxy(scenario) {
                 relay.set_metrics_address((get_loopback_ip(), addresses[index].second_port).into());
@@ -188,7 +192,7 @@ fn create_network(
     root: &Path,
     scenario: &Scenario,
     addresses: &[ServerAddress],
-) -> Result<NetworkFiles> {
+) -> Result<(NetworkFiles, Vec<PlannedRelay>)> {
     let build_spec = |(index, address): (u32, &ServerAddress)| RelaySpec {
         zone: format!("region-{}", scenario.get_region(index)),
         listen_address: Some(address.listen_address),
@@ -203,10 +207,11 @@ fn create_network(
         credential: networks[scenario.get_region(index as u32) as usize].credential.clone(),
         ..operator.get_network()
     };
-    let plan_relay = |files: &RelayFiles, network| -> Result<PlannedRelay> {
-        let key = read_key(&RelayConfig::load(&files.config_file)?.key_file)?;
+    let mut relay_keys = Vec::new();
+    let mut plan_relay = |files: &RelayFiles, network| -> Result<PlannedRelay> {
+        relay_keys.push(read_key(&RelayConfig::load(&files.config_file)?.key_file)?);
         let bundle = RelayBundle::read(files, network, &scenario.relays.limits)?;
-        Ok(PlannedRelay { bundle, key, directories: VecDeque::new() })
+        Ok(PlannedRelay { bundle, directories: VecDeque::new() })
     };
     let mut relays = Vec::new();
     for (index, files) in operator.list_relays().iter().enumerate() {
@@ -228,7 +233,8 @@ fn create_network(
         }
         relays[index].directories.push_back(get_network(&operator, index));
     }
-    Ok(NetworkFiles { networks, operator_key: read_key(&root.join("operator.key"))?, relays })
+    let operator_key = read_key(&root.join("operator.key"))?;
+    Ok((NetworkFiles { networks, operator_key, relay_keys }, relays))
 }
 
 fn needs_proxy(scenario: &Scenario) -> bool {
@@ -244,8 +250,7 @@ fn plan_proxy(
     if !needs_proxy(scenario) {
         return Ok(None);
     }
-    let relays =
-        (0..).zip(&files.relays).map(|(index, relay)| (&relay.key, scenario.get_region(index)));
+    let relays = (0..).zip(&files.relay_keys).map(|(index, key)| (key, scenario.get_region(index)));
     let credentials = files.networks.iter().map(|network| &network.credential.key).zip(0..);
     let mut timeline = scenario.timeline.clone();
     timeline.retain(|entry| entry.action.needs_proxy(scenario.packets.is_some()));

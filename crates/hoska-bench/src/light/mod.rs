@@ -26,7 +26,7 @@ pub use nats_servers::NatsServers;
 use crate::check::compute_sample_interval;
 use crate::clock::RunClock;
 use crate::device::plan::Phase;
-use crate::node::{Clients, NetworkAccess, Node, Tracker};
+use crate::node::{Clients, JoinRamp, NetworkAccess, Node, Tracker};
 use crate::report::Measurements;
 use crate::scenario::ClientMode;
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
@@ -36,6 +36,7 @@ use workload::Workload;
 
 /// Keeps the servers' accept queues from overflowing.
 const MAX_CONCURRENT_CONNECTS: usize = 64;
+const PROGRESS_CLIENT_COUNT: usize = 1000;
 
 /// What a server tells a client.
 enum Notification {
@@ -79,10 +80,12 @@ impl LightClients {
         let workload = Arc::new(Workload::new(node.schedule.clone()));
         relay::publish_keys(node, &access.issue_network(0), &workload).await?;
         node.hub.synchronize().await?;
+        node.phase_log.finish_phase("publishing keys");
         if node.schedule.scenario.clients == ClientMode::Storeless {
+            let build_catalog = || Catalog::new(&workload, tracker.list_devices());
             let shared = Arc::new(storeless::Shared {
                 workload: workload.clone(),
-                catalog: Arc::new(tokio::task::block_in_place(|| Catalog::new(&workload))),
+                catalog: Arc::new(tokio::task::block_in_place(build_catalog)),
                 relay_addresses: access.addresses[..].into(),
                 sample_interval: compute_sample_interval(&node.schedule),
             });
@@ -119,10 +122,15 @@ impl LightClients {
         open: impl Fn(DeviceIndex) -> F,
     ) -> Result<Self> {
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CONNECTS));
+        let ramp = JoinRamp::start(&workload.schedule.scenario, tracker.list_devices().len());
         let shared = Arc::new(SharedState::new(workload, tracker.clone()));
         let (phase, mut tasks) = (watch::Sender::new(Phase::History), JoinSet::new());
         let mut results = Vec::new();
         for (slot, &device) in tracker.list_devices().iter().enumerate() {
+            ramp.wait_for_slot(slot).await;
+            if slot % PROGRESS_CLIENT_COUNT == 0 {
+                eprintln!("started {slot} light clients in {:.1?}", ramp.get_elapsed_time());
+            }
             let (permit, attempt) = (permits.clone().acquire_owned().await?, open(device));
             let (client, phase) = (Client::new(shared.clone(), slot), phase.subscribe());
             let (report, result) = oneshot::channel();
@@ -142,7 +150,7 @@ impl LightClients {
         }
         let results = try_join_all(results).await?;
         results.into_iter().collect::<Result<()>>().context("a light client cannot connect")?;
-        eprintln!("connected {} light clients", tasks.len());
+        eprintln!("connected {} light clients in {:.1?}", tasks.len(), ramp.get_elapsed_time());
         Ok(Self { shared, phase, tasks })
     }
 }

@@ -38,6 +38,7 @@ pub async fn publish_keys(
     let local = groups.filter(|(_, it)| node.layout.is_local_user(it.members[0]));
     let groups: Vec<GroupIndex> = local.map(|(index, _)| index).collect();
     let relays = network.verify_directory()?.relays.iter().cycle();
+    let relays = relays.skip(node.layout.index * KEY_PUBLISHER_COUNT);
     let mut tasks = JoinSet::new();
     for (groups, relay) in groups.chunks(groups.len() / KEY_PUBLISHER_COUNT + 1).zip(relays) {
         let (groups, workload) = (groups.to_vec(), workload.clone());

@@ -24,6 +24,7 @@ use crate::channel::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::worker::{Process, Role, WorkerOptions, read_log_tail};
 
+const CONFIG_FILE_NAME: &str = "relay.toml";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Below the ephemeral ports, one of which could be taken while a killed relay is down.
 const LOCAL_PORTS: std::ops::Range<u16> = 17_000..32_000;
@@ -73,6 +74,12 @@ pub async fn run(
         }
     };
     Ok(hoska_relay::serve(config, shutdown).await?)
+}
+
+/// Runs the relay that a run has left in `directory`, without a parent.
+pub async fn restart(directory: PathBuf) -> Result<()> {
+    let config = RelayConfig::load(&directory.join(CONFIG_FILE_NAME))?;
+    Ok(hoska_relay::serve(config, std::future::pending()).await?)
 }
 
 /// Returns a loopback address of this process's own, so that concurrent runs cannot take each
@@ -142,6 +149,7 @@ impl Relay {
         };
         files::write_json(&config.directory_file, &bundle.network.directory)?;
         std::fs::write(&config.key_file, &bundle.key_file_contents)?;
+        std::fs::File::open(&config.key_file)?.sync_all()?;
         let (plan, log_file) = (RelayPlan { config, proxy }, directory.join("log"));
         Ok(Self { bundle, plan, worker, log_file, running: None, initial_metrics: Metrics::new() })
     }
@@ -156,6 +164,7 @@ impl Relay {
     }
 
     pub async fn start(&mut self) -> Result<()> {
+        self.plan.config.save(&self.log_file.with_file_name(CONFIG_FILE_NAME))?;
         self.initial_metrics.clear();
         self.running = Some(self.worker.spawn(&self.plan, &self.log_file).await?);
         Ok(())

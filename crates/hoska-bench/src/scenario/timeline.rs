@@ -75,6 +75,8 @@ pub enum Action {
     ReplayEvents { share: f64 },
     /// The devices import `count` undecryptable events under a key that they have.
     InjectInvalidEvents { share: f64, count: u32 },
+    /// The operator cuts off relay nodes or their power. It only marks that time in the report.
+    ExternalFault {},
     /// Multiplies the message rate.
     MultiplyRate { factor: f64 },
 }
@@ -179,7 +181,8 @@ impl Action {
 
     /// Returns true if the action applies to `clients`.
     pub fn supports_clients(&self, clients: ClientMode) -> bool {
-        let is_relay_step = self.get_relay().is_some() || matches!(self, Self::AddRelay {});
+        let is_relay_step = self.get_relay().is_some()
+            || matches!(self, Self::AddRelay {} | Self::ExternalFault {});
         match clients {
             ClientMode::Devices => true,
             // Only cryptography tells a corrupted event from one that nobody sent.

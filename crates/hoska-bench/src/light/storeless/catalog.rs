@@ -1,12 +1,12 @@
-//! Every event of a run, which the storeless clients of a node share instead of storing it.
+//! The events of a node's groups, which its storeless clients share instead of storing them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use hoska_wire::{Envelope, ShortId};
 use rayon::prelude::*;
 
 use crate::light::workload::Workload;
-use crate::schedule::{GroupIndex, SendIndex};
+use crate::schedule::{DeviceIndex, GroupIndex, SendIndex};
 
 /// A group, and an index into [`Catalog::list_events`].
 pub type EventLocation = (GroupIndex, usize);
@@ -24,8 +24,14 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(workload: &Workload) -> Self {
+    /// Builds the events of the groups that any of `devices` is in.
+    pub fn new(workload: &Workload, devices: &[DeviceIndex]) -> Self {
+        let memberships = devices.iter().flat_map(|&it| workload.schedule.list_memberships(it));
+        let local_groups: HashSet<_> = memberships.map(|membership| membership.group).collect();
         let build_events = |group: GroupIndex| {
+            if !local_groups.contains(&group) {
+                return Vec::new();
+            }
             let control_events = workload.list_control_events(group).iter();
             let sends = workload.schedule.get_group(group).sends.iter();
             (control_events.map(|envelope| Event { envelope: envelope.clone(), send: None }))

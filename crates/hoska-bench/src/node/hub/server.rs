@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -12,6 +13,10 @@ use tokio::time::{Instant, timeout_at};
 use super::{AddressedPayload, Delivery, NodeIndex, Request};
 use crate::channel::{read_message, write_message};
 use crate::clock::get_time;
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The most that Linux allows.
+const MAX_KEEPALIVE_COUNT: u32 = 127;
 
 /// What a connection's task tells the router.
 enum NodeEvent {
@@ -48,6 +53,11 @@ async fn serve_node(
     events: mpsc::Sender<(NodeIndex, NodeEvent)>,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
+    // A node that has lost power answers a probe with a reset. A partitioned one is kept.
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(&stream, MAX_KEEPALIVE_COUNT)?;
     let index: NodeIndex = read_message(&mut stream).await?;
     ensure!(index < node_count, "node index {index} is not below {node_count}");
     let result: Result<()> = async {
