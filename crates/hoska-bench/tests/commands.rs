@@ -1,9 +1,12 @@
 //! Runs each benchmark at a small size with real processes. The benchmarks check their own answers.
 
-use std::net::Ipv4Addr;
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
+use hoska_relay::RelayConfig;
 use serde_json::Value;
 
 const SMOKE: &str = "run ../../scenarios/smoke.toml";
@@ -62,6 +65,32 @@ fn smoke_scenario_is_clean_on_two_shards_and_a_relay_node() {
     assert!(report["totals"]["delivery_count"].as_u64().unwrap() > 100);
     let page = std::fs::read_to_string(output.path().join("report.html")).unwrap();
     assert!(page.contains("<svg") && page.contains("kill relay"));
+}
+
+#[test]
+fn relay_restarts_on_the_store_that_a_run_has_left() {
+    let work = tempfile::tempdir().unwrap();
+    let options = "--set clients=light --set links=[] --set timeline=[] --set duration_s=1 --keep";
+    let arguments = format!("{SMOKE} {options} --work-directory {}", work.path().display());
+    finish_command(start_command(&arguments, None));
+    let run_directory = std::fs::read_dir(&work).unwrap().next().unwrap().unwrap().path();
+    let directory = run_directory.join("relay-0");
+    let config = RelayConfig::load(&directory.join("relay.toml")).unwrap();
+
+    let mut relay = start_command(&format!("restart-relay {}", directory.display()), None).unwrap();
+    let has_stored_events = (0..600).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        read_stored_event_count(config.metrics_address.unwrap()) > Some(0)
+    });
+    relay.kill().and_then(|()| relay.wait()).unwrap();
+    assert!(has_stored_events);
+}
+
+fn read_stored_event_count(metrics_address: SocketAddr) -> Option<u64> {
+    let mut stream = TcpStream::connect(metrics_address).ok()?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+    let page = std::io::read_to_string(stream).ok()?;
+    page.lines().find_map(|line| line.strip_prefix("hoska_relay_stored_events ")?.parse().ok())
 }
 
 #[test]

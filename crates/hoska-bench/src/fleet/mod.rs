@@ -59,9 +59,10 @@ fn check_file_limit(Node { schedule, layout, .. }: &Node) -> Result<()> {
     let (scenario, device_count) = (&schedule.scenario, schedule.devices.len());
     let is_light = matches!(scenario.clients, ClientMode::Light | ClientMode::Nats);
     // A device has two connections, and the other relays take over from one that fails.
+    let has_relay_fault = scenario.timeline.iter().any(|it| it.action.get_relay().is_some());
     let per_relay = match is_light {
         true => device_count / scenario.relays.count,
-        false => 2 * device_count / (scenario.relays.count - 1),
+        false => 2 * device_count / (scenario.relays.count - usize::from(has_relay_fault)),
     };
     let has_relays = !layout.list_local_relays(scenario.relays.count).is_empty();
     let local_count = schedule.devices.iter().filter(|it| layout.is_local_user(it.user)).count();
