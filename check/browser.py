@@ -57,6 +57,10 @@ class BrowserProcess(subprocess.Popen[bytes]):
 class BrowserRecorder(DeviceRecorder):
     process_type = BrowserProcess
 
+    def _find_recovery_start(self) -> int:
+        """Compare the whole feed. A restored store refuses the sequences that it has skipped."""
+        return 0
+
 
 class MixedHost(Host):
     """Runs the devices of both hosts. Only the network faults tell them apart."""

@@ -86,6 +86,9 @@ class DeviceRecorder:
         )
         self.record("up")
 
+    def _find_recovery_start(self) -> int:
+        return max(0, self.sequence - RECOVERY_ENTRY_COUNT)
+
     def _record_recovery(self) -> None:
         """Read the store offline, because relays would supply again whatever a crash has lost.
 
@@ -97,7 +100,7 @@ class DeviceRecorder:
         with run_device(
             self.binary, directory, "--offline", process_type=self.process_type
         ) as client:
-            feed = client.list_feed(after=max(0, self.sequence - RECOVERY_ENTRY_COUNT))
+            feed = client.list_feed(after=self._find_recovery_start())
             operation_ids = set(self.recent_operation_ids)
             self.record(
                 "recovery",

@@ -14,6 +14,8 @@ export class Uplink {
   #isCut = false;
   /** The bytes of plain HTTP responses, which excludes WebSockets. */
   downloadSize = 0;
+  /** The WebSockets that were opened since the last cut. */
+  tunnelCount = 0;
 
   get port() {
     return /** @type {AddressInfo} */ (this.#server.address()).port;
@@ -26,6 +28,7 @@ export class Uplink {
   /** Resets every connection, and refuses new ones. */
   cut() {
     this.#isCut = true;
+    this.tunnelCount = 0;
     for (const socket of this.#sockets) socket.destroy();
   }
 
@@ -52,6 +55,7 @@ export class Uplink {
       if (this.#isCut || !port) return void client.destroy();
       const server = connect(Number(port), "127.0.0.1");
       this.#trackSocket(server);
+      if (method) this.tunnelCount++;
       if (method) server.once("connect", () => client.write("HTTP/1.1 200 OK\r\n\r\n"));
       else server.on("data", ({ length }) => (this.downloadSize += length)).write(head);
       client.pipe(server).on("error", () => client.destroy());
