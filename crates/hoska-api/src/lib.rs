@@ -46,6 +46,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub use self::error::{Error, ErrorBody, ErrorCode};
 pub use self::extract::{JsonBody, MAX_BATCH_BODY_SIZE, MAX_BODY_SIZE};
 pub use self::openapi::build_openapi_document;
+pub use self::qr_codes::build_scanner_route;
 
 /// Routes together with their OpenAPI descriptions.
 type Routes = OpenApiRouter<Device>;

@@ -54,6 +54,11 @@ pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(encode_qr_code)).routes(routes!(decode_qr_codes))
 }
 
+/// Builds the one route that needs no device, for scanning an enrollment link.
+pub fn build_scanner_route() -> axum::Router {
+    axum::Router::new().route("/v1/qr-codes/decode", axum::routing::post(decode_qr_codes))
+}
+
 /// Encodes text as a QR code.
 #[utoipa::path(
     post,

@@ -15,8 +15,7 @@ use serde_json::json;
 
 const SERVICE_WORKER: &str = "service-worker.js";
 const PAGE: &str = "index.html";
-const STYLE_SHEET_MARKER: &str =
-    "<!-- hoska-app inserts the style sheets of public/index.html here. -->";
+const LINKS_MARKER: &str = "<!-- hoska-app inserts the links to style sheets and modules here. -->";
 /// The files whose URLs stay the same.
 const ROOT_FILES: [&str; 6] = [
     "public/icon.svg",
@@ -54,14 +53,8 @@ impl Release {
             files.insert(name.to_owned(), remove_file(&mut sources, path)?);
         }
         let client_page = String::from_utf8(remove_file(&mut sources, "public/index.html")?)?;
-        let style_sheets = client_page.lines().filter(|line| line.contains("\"stylesheet\""));
         let page = String::from_utf8(remove_file(&mut files, PAGE)?)?
-            .replace(
-                STYLE_SHEET_MARKER,
-                &Vec::from_iter(style_sheets)
-                    .join("\n")
-                    .replace("href=\"", "href=\"VERSION/public/"),
-            )
+            .replace(LINKS_MARKER, &build_links(&client_page, &sources))
             .replace("VERSION", &version);
         files.insert(PAGE.to_owned(), page.into());
         files.extend(add_prefix(&version, sources));
@@ -89,6 +82,17 @@ impl Release {
         }
         Ok(())
     }
+}
+
+/// Links the style sheets of `client_page`, and every module of the page, which a browser would
+/// otherwise discover one import at a time.
+fn build_links(client_page: &str, sources: &Files) -> String {
+    let style_sheets = client_page.lines().filter(|line| line.contains("\"stylesheet\""));
+    let style_sheets = style_sheets.map(|line| line.replace("href=\"", "href=\"VERSION/public/"));
+    let modules = sources.keys().filter(|name| name.starts_with("public/js/"));
+    let modules =
+        modules.map(|name| format!("<link rel=\"modulepreload\" href=\"VERSION/{name}\" />"));
+    Vec::from_iter(style_sheets.chain(modules)).join("\n")
 }
 
 /// Reads the files under `directory`, except those that no browser loads, such as an editor's backup.

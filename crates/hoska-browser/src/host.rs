@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::response::{IntoResponse, NoContent, Response};
+use axum::response::{NoContent, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use hoska_api::{Error, ErrorCode, JsonBody};
 use hoska_device::driver::{FileSystem, OpenMode, Platform};
+use hoska_device::model::{DeviceId, LinkPreview};
 use hoska_device::setup::{NewDevice, SetupMode};
 use hoska_device::text::is_blank;
 use hoska_device::{
@@ -51,6 +52,10 @@ struct RunningDevice {
 #[derive(Deserialize)]
 #[serde(tag = "mode", rename_all = "snake_case")]
 enum SetupRequest {
+    Enrollment {
+        link: String,
+        name: Option<String>,
+    },
     NewUser {
         network: String,
         name: String,
@@ -76,13 +81,18 @@ struct StageRequest {
 #[derive(Deserialize)]
 struct CommitRequest {
     /// Another tab may have staged another device, with another recovery key.
-    device_id: hoska_device::model::DeviceId,
+    device_id: DeviceId,
 }
 
 #[derive(Deserialize)]
 struct SecretRequest {
     /// A passphrase or a recovery key.
     secret: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct LinkRequest {
+    link: String,
 }
 
 #[derive(Deserialize)]
@@ -106,7 +116,9 @@ impl Host {
         let mut router = match &*self.running.borrow() {
             _ if request.uri().path().starts_with("/app/") => self.build_router(),
             Some(running) => running.router.clone(),
-            None => return create_missing_device_error().into_response(),
+            None => {
+                hoska_api::build_scanner_route().fallback(async || create_missing_device_error())
+            }
         };
         let Ok(response) = router.call(request).await;
         response
@@ -115,6 +127,7 @@ impl Host {
     fn build_router(&self) -> Router {
         Router::new()
             .route("/app/device", get(get_device_state).put(commit_device))
+            .route("/app/link-preview", post(preview_link))
             .route("/app/staged-device", put(stage_device))
             .route("/app/backup", post(create_backup).put(upload_backup))
             .route("/app/restore", post(restore_backup))
@@ -184,12 +197,21 @@ async fn get_device_state(State(host): State<Host>) -> Json<Value> {
     Json(json!({ "exists": host.get_device().is_ok() }))
 }
 
+async fn preview_link(
+    JsonBody(LinkRequest { link }): JsonBody<LinkRequest>,
+) -> Result<Json<LinkPreview>, Error> {
+    Ok(Json(hoska_device::preview_link(&link)?))
+}
+
 /// Creates a device that counts only after [`commit_device`], and returns a new user's recovery key.
 async fn stage_device(
     State(host): State<Host>,
     JsonBody(request): JsonBody<StageRequest>,
 ) -> Result<Json<Value>, Error> {
     let mode = match request.setup {
+        SetupRequest::Enrollment { link, name } => {
+            SetupMode::Enrollment { link, name: name.map(check_name).transpose()? }
+        }
         SetupRequest::NewUser { network, name } => {
             SetupMode::NewUser { network: parse_network(&network)?, name: check_name(name)? }
         }

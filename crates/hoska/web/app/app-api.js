@@ -18,6 +18,14 @@ export class AppApi {
   }
 
   /**
+   * @param {string} link
+   * @returns {Promise<import("../public/js/enrollment-api.js").LinkPreview>}
+   */
+  async previewLink(link) {
+    return (await this.#request("POST", "link-preview", { link })).json();
+  }
+
+  /**
    * @param {{mode: string} & Record<string, string | undefined>} fields
    * @returns {Promise<{device_id: string, recovery_key: string | null}>}
    */

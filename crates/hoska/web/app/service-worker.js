@@ -58,7 +58,12 @@ function showPush(isUrgent) {
   });
 }
 
-addEventListener("install", (event) => event.waitUntil(storeFiles()));
+addEventListener("install", (event) => {
+  // Where it exists, this serves the version's files without starting this worker.
+  const urlPattern = `${registration.scope}${RELEASE.version}/*`;
+  event.addRoutes?.({ condition: { urlPattern }, source: { cacheName: CACHE_NAME } });
+  event.waitUntil(storeFiles());
+});
 addEventListener("activate", (event) =>
   event.waitUntil(Promise.all([clients.claim(), deleteEarlierVersions()])),
 );

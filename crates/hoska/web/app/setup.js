@@ -1,7 +1,9 @@
 /** @file The first run: creates, links, recovers or restores the device. */
 
-import { openFormDialog } from "../public/js/dialogs/dialog.js";
-import { createBox, createElement } from "../public/js/dom.js";
+import { dispatchInput, openFormDialog } from "../public/js/dialogs/dialog.js";
+import { createScanButton } from "../public/js/dialogs/scanner.js";
+import { createBox, createElement, createText } from "../public/js/dom.js";
+import { LINK_PREFIX } from "../public/js/enrollment-api.js";
 import { createPanel } from "../public/js/views/app.js";
 import {
   createButton,
@@ -11,6 +13,7 @@ import {
 } from "../public/js/views/widgets.js";
 import { createFileField, createNetworkField, createSecretInput } from "./fields.js";
 
+/** @import {Api} from "../public/js/api.js" */
 /** @import {AppApi} from "./app-api.js" */
 
 /** Another tab may complete the setup. */
@@ -19,13 +22,16 @@ const POLL_INTERVAL_MS = 1000;
 /**
  * Resolves once the device exists.
  * @param {AppApi} api
+ * @param {Api} deviceApi Only its QR decoder works yet.
+ * @param {string} link The enrollment link that has opened the app, or an empty string.
  */
-export async function runSetup(api) {
+export async function runSetup(api, deviceApi, link) {
   const { promise, resolve } = Promise.withResolvers();
   const checkDevice = async () => (await api.hasDevice().catch(() => false)) && resolve(null);
   /** @type {[string, (api: AppApi) => HTMLDialogElement][]} */
   const choices = [
-    ["I am new to Hoska", openNewUserDialog],
+    ["Join with a link", () => openEnrollmentDialog(api, deviceApi, link)],
+    ["New user with a network file", openNewUserDialog],
     ["Link to my other device", openLinkDialog],
     ["Recover with my recovery key", openRecoveryDialog],
     ["Restore a backup", openRestoreDialog],
@@ -35,6 +41,7 @@ export async function runSetup(api) {
   const text = "This browser becomes one of your devices, with its own keys.";
   const panel = createPanel("Set up Hoska", text, createBox("setup-choices", ...buttons));
   document.body.replaceChildren(panel);
+  if (link) openEnrollmentDialog(api, deviceApi, link);
   const timer = setInterval(checkDevice, POLL_INTERVAL_MS);
   document.body.addEventListener("close", checkDevice, { capture: true });
   await promise;
@@ -67,6 +74,46 @@ async function createDevice(api, fields) {
 
 function createNameInput() {
   return createElement("input", { required: true, autocomplete: "name" });
+}
+
+/**
+ * @param {AppApi} api
+ * @param {Api} deviceApi
+ * @param {string} link
+ */
+function openEnrollmentDialog(api, deviceApi, link) {
+  const properties = { className: "code-input", required: true, placeholder: `${LINK_PREFIX}…` };
+  const input = createElement("textarea", { ...properties, value: link });
+  const scanButton = createScanButton(deviceApi, LINK_PREFIX, (text) => {
+    input.value = text;
+    dispatchInput(input);
+  });
+  const submit = async () =>
+    confirmEnrollment(api, input.value, await api.previewLink(input.value));
+  return openFormDialog(
+    { title: "Join with a link", submitLabel: "Continue", submit },
+    createField("Paste the link", input),
+    createBox("actions is-leading", scanButton),
+  );
+}
+
+/**
+ * @param {AppApi} api
+ * @param {string} link
+ * @param {Awaited<ReturnType<AppApi["previewLink"]>>} preview
+ */
+function confirmEnrollment(api, link, { kind, label, issuer_name }) {
+  const name = kind === "person" ? createNameInput() : null;
+  const submit = () => createDevice(api, { mode: "enrollment", link, name: name?.value });
+  const issuer = createText("", issuer_name);
+  const text = name
+    ? [issuer, " invites you to ", createText("", label), ", and will see your name."]
+    : ["This browser becomes a device of ", issuer, ". Continue only if that is you."];
+  openFormDialog(
+    { title: name ? "Join" : "Add this device", submitLabel: "Ask to join", submit },
+    createElement("p", {}, ...text),
+    name && createField("Your name", name),
+  );
 }
 
 /** @param {AppApi} api */

@@ -1,21 +1,14 @@
-/** @file Installs the app's files, and updates them so that all running tabs have one version. */
+/** @file Installs the app's files, and ensures that all running tabs have one version. */
 
-import { createBox } from "../public/js/dom.js";
-import { sleep } from "../public/js/tasks.js";
-import { createButton, createLines } from "../public/js/views/widgets.js";
 import { VERSION_LOCK_PREFIX, holdLock, waitForRelease } from "./protocol.js";
 import { getScriptUrl } from "./script-urls.js";
 
 export const VERSION = new URL("..", import.meta.url).pathname.split("/").at(-2) ?? "";
 
-const UPDATE_INTERVAL_MS = 3_600_000;
-const INPUT_POLL_INTERVAL_MS = 100;
-
 /** Resolves once the app can start offline. The module is then downloaded only once. */
 export async function installFiles() {
   const { serviceWorker } = navigator;
-  const existing = await serviceWorker.getRegistration();
-  if (existing?.active) return existing;
+  if ((await serviceWorker.getRegistration())?.active) return;
   const registration = await serviceWorker.register(getScriptUrl("serviceWorker"));
   const worker = registration.installing ?? registration.waiting;
   await new Promise((resolve, reject) => {
@@ -25,7 +18,6 @@ export async function installFiles() {
       if (worker.state === "redundant") reject(new Error("The download has failed. Reload."));
     });
   });
-  return registration;
 }
 
 /**
@@ -43,43 +35,4 @@ export function claimVersion(onWait) {
     }
     await holdLock(ownName, { mode: "shared" });
   });
-}
-
-/**
- * Creates the bar that offers a downloaded update. Once any tab accepts it, each tab reloads as soon
- * as it has no input that the device lacks.
- * @param {ServiceWorkerRegistration} registration
- * @param {() => boolean} hasUnsavedInput
- */
-export function createUpdateBar(registration, hasUnsavedInput) {
-  const { serviceWorker } = navigator;
-  const button = createButton("Update", () => registration.waiting?.postMessage("activate"));
-  const bar = createBox("app-bar list-row", createLines("An update is ready", ""), button);
-  let isUpdating = false;
-  const updateVisibility = () => {
-    bar.hidden = !isUpdating && !registration.waiting;
-  };
-  const watchInstallation = () => {
-    registration.installing?.addEventListener("statechange", updateVisibility);
-    updateVisibility();
-  };
-  registration.addEventListener("updatefound", watchInstallation);
-  watchInstallation();
-  serviceWorker.addEventListener("controllerchange", async () => {
-    // The first service worker takes control of a tab that already has its version.
-    const names = (await caches.keys()).filter((name) => name.startsWith(VERSION_LOCK_PREFIX));
-    if (names.every((name) => name === VERSION_LOCK_PREFIX + VERSION)) return;
-    isUpdating = true;
-    const hint = "It waits until your input is stored and open forms are closed.";
-    bar.replaceChildren(createLines("Updating", hint));
-    updateVisibility();
-    while (hasUnsavedInput()) await sleep(INPUT_POLL_INTERVAL_MS);
-    location.reload();
-  });
-  // Offline, the check fails, and the next one follows.
-  const checkForUpdate = () => registration.update().catch(() => {});
-  setInterval(checkForUpdate, UPDATE_INTERVAL_MS);
-  addEventListener("online", checkForUpdate);
-  checkForUpdate();
-  return bar;
 }

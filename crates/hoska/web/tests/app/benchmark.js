@@ -64,7 +64,10 @@ testApp("first load, catch-up and offline start", async (fixture) => {
   for (let start = 0; start < MESSAGE_COUNT; start += BATCH_LENGTH) {
     const createText = (/** @type {number} */ index) => `Report ${start + index}`.padEnd(100, ".");
     await laptop.sendTexts(groupId, Array.from(Array(BATCH_LENGTH).keys(), createText));
-    await waitUntil("the batch is saved", async () => !(await laptop.listOperations(groupId)).length);
+    await waitUntil(
+      "the batch is saved",
+      async () => !(await laptop.listOperations(groupId)).length,
+    );
   }
   const readSequence = async () => (await phone.call("GET", "status")).sequence;
   const initialSequence = await readSequence();

@@ -27,6 +27,17 @@ function openAccount({ page }) {
   return page.getByRole("button", { name: "Account and devices" }).click();
 }
 
+/** @param {import("../support/processes.js").Device} issuer */
+async function approveRequest(issuer) {
+  const [{ link_id }] = (await issuer.call("GET", "enrollment/links")).links;
+  const path = `enrollment/links/${link_id}`;
+  const { device_id } = await waitUntil(
+    "the request has arrived",
+    async () => (await issuer.call("GET", `${path}/requests`)).requests[0],
+  );
+  await issuer.call("POST", `${path}/approve`, { device_ids: [device_id] });
+}
+
 testApp("creates no keys until the storage is persistent", async (fixture) => {
   const phone = await fixture.startPhone(null, { isPersistent: false });
   await clickButton(phone.page, "Install and continue");
@@ -47,11 +58,17 @@ testApp("a setup counts only once the user has the recovery key", async (fixture
   const phone = await fixture.startPhone(null);
   const path = join(await fixture.createDirectory(), "network.json");
   await writeFile(path, "{}");
-  await phone.submitSetup("I am new to Hoska", { "Your name": "Amina", "Network file": { path } });
+  await phone.submitSetup("New user with a network file", {
+    "Your name": "Amina",
+    "Network file": { path },
+  });
   await phone.page.getByText("invalid network file").waitFor();
   await clickButton(phone.page, "Cancel");
 
-  await phone.submitSetup("I am new to Hoska", { "Your name": "Amina", ...fixture.networkField });
+  await phone.submitSetup("New user with a network file", {
+    "Your name": "Amina",
+    ...fixture.networkField,
+  });
   const voidKey = await phone.page.locator(".recovery-key").innerText();
   await phone.stop("SIGKILL");
   await phone.start();
@@ -59,6 +76,42 @@ testApp("a setup counts only once the user has the recovery key", async (fixture
   assert.equal(await hasDevice(phone), false);
   await phone.createUser("Amina", fixture.network.networkFile);
   assert.notEqual(phone.recoveryKey, voidKey);
+});
+
+testApp("a volunteer joins with a link, and adds a second phone by scanning", async (fixture) => {
+  const [phone, sibling, laptop] = await Promise.all([
+    fixture.startPhone(null),
+    fixture.startPhone(null),
+    fixture.network.startDevice("Bao"),
+  ]);
+  const groupId = await laptop.createGroup("Water", []);
+  const fields = { label: "North", group_ids: [groupId], app_url: fixture.url };
+  const { link } = await laptop.call("POST", "enrollment/links", fields);
+  await phone.page.close();
+  phone.page = await phone.openTab(new URL(link).hash);
+  await clickButton(phone.page, "Continue");
+  await phone.page.getByText("Bao invites you to North").waitFor();
+  await phone.page.getByLabel("Your name").fill("Amina");
+  await clickButton(phone.page, "Ask to join");
+  await phone.confirmRecoveryKey();
+  await phone.page.getByRole("heading", { name: "Waiting for approval" }).waitFor();
+  assert.equal(phone.page.url(), fixture.url);
+  await approveRequest(laptop);
+  await openConversation(phone.page, "Water");
+  await sendText(phone.page, "joined");
+
+  await phone.page.goBack();
+  await openAccount(phone);
+  await clickButton(phone.page, "Add a device");
+  await clickButton(sibling.page, "Join with a link");
+  await scanQrCode(phone.page, sibling.page);
+  await clickButton(sibling.page, "Continue");
+  await sibling.page.getByText("becomes a device of Amina").waitFor();
+  await clickButton(sibling.page, "Ask to join");
+  await approveRequest(phone);
+  await openConversation(sibling.page, "Water");
+  await sendText(sibling.page, "second");
+  await waitForTexts(laptop, groupId, ["joined", "second"]);
 });
 
 testApp("a phone links another by its QR code, and a third recovers", async (fixture) => {

@@ -38,15 +38,16 @@ export function startNotifications(store) {
   store.changeListeners.add(() => {
     if (store.failure) return;
     const [urgent] = store.urgent.messages;
-    const sequence = urgent?.sequence ?? 0;
+    // An edit raises the mark again.
+    const sequence = Math.max(urgent?.sequence ?? 0, urgent?.edit?.sequence ?? 0);
     const hasNewUrgent = sequence > urgentSequence;
     const earlier = new Map(previous?.map((it) => [it.id, it]));
     for (const conversation of previous ? store.conversations : []) {
-      const { id, unreadCount, urgentCount, lastSequence } = conversation;
+      const { id, unreadCount, urgentCount, lastSequence, isMuted } = conversation;
       const isUrgent =
         urgentCount > (earlier.get(id)?.urgentCount ?? 0) ||
         (hasNewUrgent && store.findConversation(urgent.group_id) === conversation);
-      if (isUrgent || unreadCount > (earlier.get(id)?.unreadCount ?? 0)) {
+      if (isUrgent || (!isMuted && unreadCount > (earlier.get(id)?.unreadCount ?? 0))) {
         announceOnce(`notify ${id} ${lastSequence} ${isUrgent}`, conversation, isUrgent);
       }
     }

@@ -137,11 +137,15 @@ export class Phone extends Device {
    */
   async createUser(name, networkFile) {
     const fields = { "Your name": name, "Network file": { path: networkFile } };
-    await this.submitSetup("I am new to Hoska", fields);
+    await this.submitSetup("New user with a network file", fields);
+    await this.confirmRecoveryKey();
+    await this.waitForConversations();
+  }
+
+  async confirmRecoveryKey() {
     this.recoveryKey = await this.page.locator(".recovery-key").innerText();
     await this.page.getByLabel("I have written it down").press("Space");
     await clickButton(this.page, "Finish");
-    await this.waitForConversations();
   }
 
   waitForConversations() {
