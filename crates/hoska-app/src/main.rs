@@ -1,5 +1,7 @@
 //! Builds the installable web app from this repository. `docs/app.md` describes it.
 
+mod bundle;
+mod files;
 mod module;
 mod release;
 mod server;
@@ -11,7 +13,7 @@ use clap::{Parser, Subcommand};
 
 use self::release::Release;
 
-/// Builds Hoska's installable web app. It needs clang and Rust's wasm32-unknown-unknown target.
+/// Builds Hoska's installable web app. It needs clang, esbuild and Rust's wasm32-unknown-unknown target.
 #[derive(Parser)]
 struct Arguments {
     #[command(subcommand)]

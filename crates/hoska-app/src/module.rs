@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, ensure};
 use wasm_bindgen_cli_support::Bindgen;
 
-use crate::release::{Files, read_files};
+use crate::files::{Files, read_files};
 
 const TARGET: &str = "wasm32-unknown-unknown";
 

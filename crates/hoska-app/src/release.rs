@@ -7,29 +7,26 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
-use anyhow::Context;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hoska_wire::crypto_backend::digest::{self, SHA256};
 use serde_json::json;
 
+use crate::bundle::bundle_code;
+use crate::files::{Files, add_prefix, write_file};
+
 const SERVICE_WORKER: &str = "service-worker.js";
 const PAGE: &str = "index.html";
-const LINKS_MARKER: &str = "<!-- hoska-app inserts the links to style sheets and modules here. -->";
-/// The files whose URLs stay the same.
-const ROOT_FILES: [&str; 6] = [
-    "public/icon.svg",
-    "app/icon-192.png",
-    "app/icon-512.png",
-    "app/manifest.json",
-    "app/index.html",
-    "app/service-worker.js",
+/// The files whose URLs stay the same, with their directories in the repository.
+const ROOT_FILES: [(&str, &str); 6] = [
+    ("public", "icon.svg"),
+    ("app", "icon-192.png"),
+    ("app", "icon-512.png"),
+    ("app", "manifest.json"),
+    ("app", PAGE),
+    ("app", SERVICE_WORKER),
 ];
-const EXTENSIONS: [&str; 7] = ["css", "html", "js", "json", "png", "svg", "wasm"];
 const VERSION_LENGTH: usize = 8;
-
-/// Contents by relative URL.
-pub type Files = BTreeMap<String, Vec<u8>>;
 
 pub struct Release {
     pub version: String,
@@ -40,26 +37,17 @@ impl Release {
     /// Combines the web client, the app's own scripts and `module`.
     pub fn assemble(module: Files) -> anyhow::Result<Self> {
         let web_directory = crate::get_repository_directory().join("crates/hoska/web");
-        let mut sources = Files::from_iter(add_prefix("app/module", module));
-        for name in ["app", "public"] {
-            sources.extend(add_prefix(name, read_files(&web_directory.join(name))?));
+        let (code, mut files) = (bundle_code(&web_directory, module)?, Files::new());
+        for (directory, name) in ROOT_FILES {
+            files.insert(name.to_owned(), fs::read(web_directory.join(directory).join(name))?);
         }
-        let hash = digest::digest(&SHA256, &serde_json::to_vec(&compute_hashes(&sources))?);
-        let version = hex::encode(&hash.as_ref()[..VERSION_LENGTH]);
-
-        let mut files = Files::new();
-        for path in ROOT_FILES {
-            let name = path.rsplit('/').next().unwrap_or(path);
-            files.insert(name.to_owned(), remove_file(&mut sources, path)?);
-        }
-        let client_page = String::from_utf8(remove_file(&mut sources, "public/index.html")?)?;
-        let page = String::from_utf8(remove_file(&mut files, PAGE)?)?
-            .replace(LINKS_MARKER, &build_links(&client_page, &sources))
-            .replace("VERSION", &version);
+        let hashes = serde_json::to_vec(&[&code, &files].map(compute_hashes))?;
+        let version = hex::encode(&digest::digest(&SHA256, &hashes).as_ref()[..VERSION_LENGTH]);
+        let page = String::from_utf8_lossy(&files[PAGE]).replace("VERSION", &version);
         files.insert(PAGE.to_owned(), page.into());
-        files.extend(add_prefix(&version, sources));
+        files.extend(add_prefix(&version, code));
 
-        let script = remove_file(&mut files, SERVICE_WORKER)?;
+        let script = files.remove(SERVICE_WORKER).unwrap_or_default();
         let manifest = json!({ "version": version, "files": compute_hashes(&files) });
         let script = [format!("const RELEASE = {manifest:#};\n").into(), script].concat();
         files.insert(SERVICE_WORKER.to_owned(), script);
@@ -84,52 +72,10 @@ impl Release {
     }
 }
 
-/// Links the style sheets of `client_page`, and every module of the page, which a browser would
-/// otherwise discover one import at a time.
-fn build_links(client_page: &str, sources: &Files) -> String {
-    let style_sheets = client_page.lines().filter(|line| line.contains("\"stylesheet\""));
-    let style_sheets = style_sheets.map(|line| line.replace("href=\"", "href=\"VERSION/public/"));
-    let modules = sources.keys().filter(|name| name.starts_with("public/js/"));
-    let modules =
-        modules.map(|name| format!("<link rel=\"modulepreload\" href=\"VERSION/{name}\" />"));
-    Vec::from_iter(style_sheets.chain(modules)).join("\n")
-}
-
-/// Reads the files under `directory`, except those that no browser loads, such as an editor's backup.
-pub fn read_files(directory: &Path) -> anyhow::Result<Files> {
-    let mut files = Files::new();
-    for entry in directory.read_dir().with_context(|| directory.display().to_string())? {
-        let entry = entry?;
-        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
-        if path.is_dir() {
-            files.extend(add_prefix(&name, read_files(&path)?));
-        } else if EXTENSIONS.iter().any(|extension| path.extension() == Some(extension.as_ref())) {
-            files.insert(name, fs::read(path)?);
-        }
-    }
-    Ok(files)
-}
-
-fn add_prefix(directory: &str, files: Files) -> impl Iterator<Item = (String, Vec<u8>)> {
-    files.into_iter().map(move |(name, contents)| (format!("{directory}/{name}"), contents))
-}
-
-fn remove_file(files: &mut Files, name: &str) -> anyhow::Result<Vec<u8>> {
-    files.remove(name).with_context(|| format!("{name} is missing"))
-}
-
 /// Returns hashes in the format of Subresource Integrity.
 fn compute_hashes(files: &Files) -> BTreeMap<&str, String> {
     let hash = |bytes| format!("sha256-{}", BASE64_STANDARD.encode(digest::digest(&SHA256, bytes)));
     files.iter().map(|(name, contents)| (&**name, hash(contents))).collect()
-}
-
-fn write_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
-    let temporary_path = path.with_added_extension("partial");
-    (path.parent().map_or(Ok(()), fs::create_dir_all))
-        .and_then(|()| fs::write(&temporary_path, contents))
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn compress_brotli(mut contents: &[u8]) -> io::Result<Vec<u8>> {

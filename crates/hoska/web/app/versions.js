@@ -3,7 +3,7 @@
 import { VERSION_LOCK_PREFIX, holdLock, waitForRelease } from "./protocol.js";
 import { getScriptUrl } from "./script-urls.js";
 
-export const VERSION = new URL("..", import.meta.url).pathname.split("/").at(-2) ?? "";
+export const VERSION = import.meta.url.split("/").at(-2) ?? "";
 
 /** Resolves once the app can start offline. The module is then downloaded only once. */
 export async function installFiles() {

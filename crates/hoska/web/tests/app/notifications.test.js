@@ -32,6 +32,9 @@ testApp("a background app notifies without the text, and urgency sounds", async 
   await laptop.sendTexts(groupId, ["private"]);
   await waitUntil("there is a notification", async () => (await listNotifications()).length > 0);
   assert.equal(await countSounds(), 0);
+  await phone.call("POST", `groups/${groupId}/preferences`, { is_muted: true });
+  await laptop.sendTexts(groupId, ["muted"]);
+  await page.locator(".sidebar").getByText("muted").waitFor();
   await laptop.sendMessage(groupId, { text: "evacuate", urgent: true });
   await waitUntil("there are two", async () => (await listNotifications()).length === 2);
   assert.deepEqual(await listNotifications(), ["Water: 1 unread message", "Water: Urgent message"]);

@@ -13,7 +13,7 @@ import { testApp, waitForTexts } from "./support/fixture.js";
 
 /** @param {Page} page */
 function readVersion(page) {
-  return page.evaluate(() => document.scripts[0].src.split("/").at(-3)).catch(() => null);
+  return page.evaluate(() => document.scripts[0].src.split("/").at(-2)).catch(() => null);
 }
 
 /**
@@ -58,7 +58,7 @@ testApp("an update is whole, waits for input, and keeps drafts", async (fixture,
 
   await publishVersion(directory, "damaged");
   for (const suffix of ["", ".br", ".gz"]) {
-    await writeFile(join(directory, `damaged/app/setup.js${suffix}`), "");
+    await writeFile(join(directory, `damaged/worker.js${suffix}`), "");
   }
   assert.equal(await installUpdate(firstTab), "redundant");
 
