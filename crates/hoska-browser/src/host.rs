@@ -11,6 +11,7 @@ use axum::response::{NoContent, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
+use hoska_api::store_lock::Passphrase;
 use hoska_api::{Error, ErrorCode, JsonBody};
 use hoska_device::driver::{FileSystem, OpenMode, Platform};
 use hoska_device::model::{DeviceId, LinkPreview};
@@ -18,6 +19,7 @@ use hoska_device::setup::{NewDevice, SetupMode};
 use hoska_device::text::is_blank;
 use hoska_device::{
     BACKUP_FILE_NAME, BackupReader, Device, DeviceOptions, Engine, Environment, StagedStore,
+    StoreSecret,
 };
 use hoska_wire::Network;
 use serde::Deserialize;
@@ -37,9 +39,19 @@ const BACKUP_DIRECTORY: &str = "backup";
 /// The device, or the lack of one.
 #[derive(Clone)]
 pub struct Host {
-    running: watch::Sender<Option<RunningDevice>>,
+    state: watch::Sender<DeviceState>,
     /// Locked by each route that creates or reopens the store.
     staged: Arc<Mutex<Option<NewDevice>>>,
+}
+
+#[derive(Default)]
+enum DeviceState {
+    #[default]
+    Missing,
+    /// The store waits for its passphrase.
+    Locked,
+    Restarting,
+    Running(RunningDevice),
 }
 
 struct RunningDevice {
@@ -98,30 +110,40 @@ struct LinkRequest {
 #[derive(Deserialize)]
 struct NetworkRequest {
     network: String,
+    /// That of a locked store.
+    passphrase: Option<String>,
 }
 
 impl Host {
     /// Starts the device if the storage has one.
     pub fn start() -> Result<Self, Error> {
-        let host = Self { running: watch::Sender::default(), staged: Arc::default() };
+        let host = Self { state: watch::Sender::default(), staged: Arc::default() };
         PoolFileSystem.remove_directory(Path::new(BACKUP_DIRECTORY))?;
-        match open_engine() {
+        match open_engine(None) {
             Err(hoska_device::Error::StoreMissing(_)) => {}
+            Err(hoska_device::Error::SecretRequired(_)) => host.set_state(DeviceState::Locked),
             engine => host.start_device(engine?)?,
         }
         Ok(host)
     }
 
     pub async fn handle_request(&self, request: Request) -> Response {
-        let mut router = match &*self.running.borrow() {
+        let mut router = match &*self.state.borrow() {
             _ if request.uri().path().starts_with("/app/") => self.build_router(),
-            Some(running) => running.router.clone(),
-            None => {
-                hoska_api::build_scanner_route().fallback(async || create_missing_device_error())
+            DeviceState::Running(running) => running.router.clone(),
+            state => {
+                let error = state.create_error();
+                hoska_api::build_scanner_route()
+                    .route("/v1/unlock", post(unlock_store).with_state(self.clone()))
+                    .fallback(async || error)
             }
         };
         let Ok(response) = router.call(request).await;
         response
+    }
+
+    fn set_state(&self, state: DeviceState) {
+        self.state.send_replace(state);
     }
 
     fn build_router(&self) -> Router {
@@ -141,11 +163,8 @@ impl Host {
         let routes = hoska_api::build_routes().fallback(hoska_api::reject_path);
         let (router, supervision) = (routes.with_state(device.clone()), Arc::new(()));
         let (supervised_device, weak_supervision) = (device.clone(), Arc::downgrade(&supervision));
-        self.running.send_replace(Some(RunningDevice {
-            device,
-            router,
-            _supervision: supervision,
-        }));
+        let running = RunningDevice { device, router, _supervision: supervision };
+        self.set_state(DeviceState::Running(running));
         wasm_bindgen_futures::spawn_local(async move {
             supervised_device.wait_for_stop().await;
             if weak_supervision.strong_count() > 0 {
@@ -155,20 +174,44 @@ impl Host {
         Ok(())
     }
 
-    fn start_new_device(&self) -> Result<NoContent, Error> {
-        let result =
-            open_engine().map_err(Error::from).and_then(|engine| self.start_device(engine));
-        result.inspect_err(|error| report_device_failure(&error.message)).map(|()| NoContent)
+    /// Opens a store that exists, applies `change`, and starts the device even if that fails.
+    fn restart_device(
+        &self,
+        passphrase: Option<String>,
+        change: impl FnOnce(&mut Engine) -> Result<(), hoska_device::Error>,
+    ) -> Result<NoContent, Error> {
+        let has_passphrase = passphrase.is_some();
+        let result = open_engine(passphrase).map_err(Error::from).and_then(|mut engine| {
+            let result = change(&mut engine);
+            self.start_device(engine).map(|()| result)
+        });
+        match &result {
+            Err(error) if has_passphrase || error.code == ErrorCode::Locked => {
+                self.set_state(DeviceState::Locked)
+            }
+            Err(error) => report_device_failure(&error.message),
+            Ok(_) => {}
+        }
+        Ok(result?.map(|()| NoContent)?)
     }
 
     fn get_device(&self) -> Result<Device, Error> {
-        let device = self.running.borrow().as_ref().map(|running| running.device.clone());
-        device.ok_or_else(create_missing_device_error)
+        match &*self.state.borrow() {
+            DeviceState::Running(running) => Ok(running.device.clone()),
+            state => Err(state.create_error()),
+        }
     }
 }
 
-fn create_missing_device_error() -> Error {
-    Error::new(ErrorCode::Unavailable, "this browser has no device yet")
+impl DeviceState {
+    /// Says why there is no running device.
+    fn create_error(&self) -> Error {
+        match self {
+            Self::Missing => Error::new(ErrorCode::Unavailable, "this browser has no device yet"),
+            Self::Locked => Error::new(ErrorCode::Locked, "the device waits for its passphrase"),
+            _ => Error::new(ErrorCode::Unavailable, "the device is restarting"),
+        }
+    }
 }
 
 fn create_options() -> DeviceOptions {
@@ -179,8 +222,9 @@ fn create_environment() -> Environment {
     Environment::new(Arc::new(BrowserPlatform), rand::make_rng())
 }
 
-fn open_engine() -> Result<Engine, hoska_device::Error> {
-    Engine::open(Path::new(DATA_DIRECTORY), create_environment())
+fn open_engine(passphrase: Option<String>) -> Result<Engine, hoska_device::Error> {
+    let store_secret = passphrase.map(StoreSecret::from_passphrase);
+    Engine::open(Path::new(DATA_DIRECTORY), Environment { store_secret, ..create_environment() })
 }
 
 fn parse_network(json: &str) -> Result<Network, Error> {
@@ -194,7 +238,7 @@ fn check_name(name: String) -> Result<String, Error> {
 
 async fn get_device_state(State(host): State<Host>) -> Json<Value> {
     let _staged = host.staged.lock().await;
-    Json(json!({ "exists": host.get_device().is_ok() }))
+    Json(json!({ "exists": !matches!(*host.state.borrow(), DeviceState::Missing) }))
 }
 
 async fn preview_link(
@@ -243,7 +287,7 @@ async fn commit_device(
         return Err(Error::new(ErrorCode::Conflict, message));
     };
     device.commit()?;
-    host.start_new_device()
+    host.restart_device(None, |_| Ok(()))
 }
 
 /// Streams a backup that is encrypted to the passphrase, or else to the recovery key.
@@ -282,24 +326,29 @@ async fn restore_backup(
         Engine::restore_backup_in_environment(backup, directory, read_secret, create_environment());
     PoolFileSystem.remove_directory(backup)?;
     result?;
-    host.start_new_device()
+    host.restart_device(None, |_| Ok(()))
 }
 
 /// Restarts the device with another credential and directory.
 async fn set_network(
     State(host): State<Host>,
-    JsonBody(NetworkRequest { network }): JsonBody<NetworkRequest>,
+    JsonBody(NetworkRequest { network, passphrase }): JsonBody<NetworkRequest>,
 ) -> Result<NoContent, Error> {
     let network = parse_network(&network)?;
     let _staged = host.staged.lock().await;
     let device = host.get_device()?;
-    host.running.send_replace(None);
+    host.set_state(DeviceState::Restarting);
     device.shutdown().await;
-    let restart = || {
-        let mut engine = open_engine()?;
-        let result = engine.set_network(network);
-        host.start_device(engine).map(|()| result)
-    };
-    restart().inspect_err(|error| report_device_failure(&error.message))??;
-    Ok(NoContent)
+    host.restart_device(passphrase, |engine| engine.set_network(network))
+}
+
+async fn unlock_store(
+    State(host): State<Host>,
+    JsonBody(Passphrase { passphrase }): JsonBody<Passphrase>,
+) -> Result<NoContent, Error> {
+    let _staged = host.staged.lock().await;
+    if !matches!(*host.state.borrow(), DeviceState::Locked) {
+        return host.get_device().map(|_| NoContent);
+    }
+    host.restart_device(Some(passphrase), |_| Ok(()))
 }

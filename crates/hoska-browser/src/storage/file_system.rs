@@ -1,5 +1,5 @@
-//! The pool as the [`FileSystem`] of a store. A directory is only a prefix of names, so any path
-//! without a file opens as one. One worker owns the pool, so every lock succeeds.
+//! The pool as the [`FileSystem`] of a store. A directory is only a prefix of names, so an empty
+//! one lasts until the worker ends. One worker owns the pool, so every lock succeeds.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -22,7 +22,7 @@ impl FileSystem for PoolFileSystem {
         let slot = with_pool(|pool| match (mode, pool.names().contains_key(&name)) {
             (OpenMode::CreateNew, true) => Err(io::ErrorKind::AlreadyExists.into()),
             (OpenMode::Create | OpenMode::CreateNew, _) => pool.open_file(&name, true).map(Some),
-            (OpenMode::Read, false) => Ok(None),
+            (OpenMode::Read, false) if pool.has_directory(&name) => Ok(None),
             (OpenMode::Read | OpenMode::Write, _) => pool.open_file(&name, false).map(Some),
         })?;
         Ok(Box::new(PoolFile { slot, position: 0 }))
@@ -40,7 +40,8 @@ impl FileSystem for PoolFileSystem {
         replace_name(path, None)
     }
 
-    fn create_directory(&self, _: &Path) -> io::Result<()> {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        with_pool(|pool| pool.created_directories.insert(normalize_path(path)));
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The slots, and which of them are in use.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Component, Path};
 use std::time::Duration;
@@ -28,6 +29,7 @@ struct Slot {
 pub struct Pool {
     table: NameTable,
     slots: Vec<Slot>,
+    pub created_directories: BTreeSet<String>,
     /// The most bytes that all slots may have together.
     max_size: u64,
     refusal_time: Option<Instant>,
@@ -46,7 +48,9 @@ pub fn mount(mut handles: Vec<Handle>) -> io::Result<()> {
     if let Some(index) = table.names().values().find(|&&index| index >= slots.len()) {
         return Err(io::Error::other(format!("slot {index} is from a later release")));
     }
-    let mut pool = Pool { table, slots, max_size: u64::MAX, refusal_time: None };
+    let created_directories = BTreeSet::new();
+    let mut pool =
+        Pool { table, slots, created_directories, max_size: u64::MAX, refusal_time: None };
     pool.erase_unused_slots()?;
     POOL.set(Some(pool));
     Ok(())
@@ -73,6 +77,11 @@ pub fn normalize_path(path: &Path) -> String {
 impl Pool {
     pub fn names(&self) -> &Names {
         self.table.names()
+    }
+
+    pub fn has_directory(&self, name: &str) -> bool {
+        let mut paths = self.names().keys().chain(&self.created_directories);
+        paths.any(|path| Path::new(path).starts_with(name))
     }
 
     pub fn open_file(&mut self, name: &str, may_create: bool) -> io::Result<OpenSlot> {

@@ -7,16 +7,20 @@ import { saveFile } from "../public/js/files.js";
 import { createButton, createField } from "../public/js/views/widgets.js";
 import { createNetworkField, createSecretInput } from "./fields.js";
 
+/** @import {Api} from "../public/js/api.js" */
 /** @import {AppApi} from "./app-api.js" */
 
 /** `hoska restore` reads this name in a directory. */
 const BACKUP_FILE_NAME = "device.db.age";
 
-/** @param {AppApi} api */
-export function createAccountButtons(api) {
+/**
+ * @param {AppApi} api
+ * @param {Api} deviceApi
+ */
+export function createAccountButtons(api, deviceApi) {
   return [
     createButton("Back up", () => openBackupDialog(api), { icon: "download" }),
-    createButton("Network file", () => openNetworkDialog(api), { icon: "upload" }),
+    createButton("Network file", () => openNetworkDialog(api, deviceApi), { icon: "upload" }),
   ];
 }
 
@@ -39,13 +43,18 @@ function openBackupDialog(api) {
   );
 }
 
-/** @param {AppApi} api */
-function openNetworkDialog(api) {
+/**
+ * @param {AppApi} api
+ * @param {Api} deviceApi
+ */
+async function openNetworkDialog(api, deviceApi) {
   const network = createNetworkField();
-  const submit = async () => api.setNetwork(await network.readText());
+  const passphrase = (await deviceApi.isStoreLocked()) ? createSecretInput(true) : null;
+  const submit = async () => api.setNetwork(await network.readText(), passphrase?.value);
   openFormDialog(
     { title: "Replace the network file", submitLabel: "Replace", submit },
     createElement("p", {}, "Do this if relays refuse this device, or all of them have moved."),
     network.element,
+    passphrase && createField("This device's passphrase", passphrase),
   );
 }

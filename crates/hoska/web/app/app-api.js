@@ -55,9 +55,12 @@ export class AppApi {
     await this.#request("POST", "restore", { secret });
   }
 
-  /** @param {string} network */
-  async setNetwork(network) {
-    await this.#request("PUT", "network", { network });
+  /**
+   * @param {string} network
+   * @param {string} [passphrase] That of a locked store.
+   */
+  async setNetwork(network, passphrase) {
+    await this.#request("PUT", "network", { network, passphrase });
   }
 
   /**

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { clickButton, findComposerInput, openConversation } from "../support/actions.js";
 import { IS_FIREFOX } from "../support/browsers.js";
 import { waitUntil } from "../support/processes.js";
@@ -12,14 +13,23 @@ import { testApp, waitForTexts } from "./support/fixture.js";
 const BATCH_LENGTH = 10_000;
 
 /**
+ * Restarts the browser with a page of the app's origin that does not start the device.
+ * @param {Phone} phone
+ */
+async function openFiles(phone) {
+  await phone.stop();
+  const page = await (await phone.launch()).newPage();
+  await page.goto(`${phone.url}icon.svg`);
+  return page;
+}
+
+/**
  * Overwrites the start of one of the origin's files while the app is not running.
  * @param {Phone} phone
  * @param {string} name
  */
 async function damageFile(phone, name) {
-  await phone.stop();
-  const page = await (await phone.launch()).newPage();
-  await page.goto(`${phone.url}manifest.json`);
+  const page = await openFiles(phone);
   await page.evaluate(async (name) => {
     const file = await (await navigator.storage.getDirectory()).getFileHandle(name);
     const stream = await file.createWritable({ keepExistingData: true });
@@ -65,6 +75,39 @@ testApp("kills in the middle of a cascade lose and repeat nothing", async (fixtu
     after = entries.at(-1).sequence;
   }
   assert.deepEqual(received.sort(), texts.toSorted());
+});
+
+testApp("a locked store has no plaintext, and starts only with its passphrase", async (fixture) => {
+  const { phone, laptop, groupId } = await fixture.startGroup();
+  const [passphrase, text] = ["seven wet sandbags", "48 Willow Crescent"];
+  const hasPlaintext = async () => {
+    const page = await openFiles(phone);
+    const contents = await page.evaluate(async () => {
+      const root = /** @type {any} */ (await navigator.storage.getDirectory());
+      const contents = [];
+      for await (const file of root.values()) contents.push(await (await file.getFile()).text());
+      return contents.filter((it) => /Willow Crescent|CREATE TABLE/.test(it)).length;
+    });
+    phone.page = await phone.openTab();
+    return contents > 0;
+  };
+  phone.uplink.cut();
+  await phone.sendTexts(groupId, [text]);
+  assert(await hasPlaintext());
+  await phone.call("PUT", "store-lock", { passphrase });
+  assert(!(await hasPlaintext()));
+
+  await phone.page.getByLabel("Passphrase").fill("Not the passphrase");
+  await clickButton(phone.page, "Unlock");
+  await phone.page.getByRole("alert").getByText("does not unlock").waitFor();
+  await phone.page.getByLabel("Passphrase").fill(passphrase);
+  await clickButton(phone.page, "Unlock");
+  await phone.waitForConversations();
+  const network = await readFile(fixture.network.networkFile, "utf8");
+  assert((await phone.sendRequest("PUT", "/app/network", JSON.stringify({ network, passphrase }))).ok);
+  assert((await phone.sendRequest("POST", "/app/backup", "{}")).ok);
+  phone.uplink.restore();
+  await waitForTexts(laptop, groupId, [text]);
 });
 
 testApp("either copy of the file table can be torn", async (fixture) => {
