@@ -50,7 +50,10 @@ export async function startAppClient(fetchFromDevice, registration) {
   store.extraBars.push(createUpdateBar(registration, hasUnsavedInput));
   if (!(await api.hasDevice())) await setUpDevice(api, store.api);
   store.extraBars.push(createPersistenceBar());
-  store.extraAccountButtons.push(startPush(store, registration), ...createAccountButtons(api, store.api));
+  store.extraAccountButtons.push(
+    startPush(store, registration),
+    ...createAccountButtons(api, store.api),
+  );
   navigator.serviceWorker.onmessage = ({ data }) => {
     if (data.type === "open" && data.groupId) location.hash = data.groupId;
   };

@@ -6,6 +6,7 @@
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { showConversationList } from "../support/actions.js";
 import { waitUntil } from "../support/processes.js";
 import { testApp } from "./support/fixture.js";
 
@@ -59,7 +60,7 @@ testApp("first load, catch-up and offline start", async (fixture) => {
   const slow = await runSlowly(phone, () => timeComputation(phone));
   console.log(`slowdown: ${(slow.durationMs / fast.durationMs).toFixed(1)}`);
 
-  await phone.page.goBack();
+  await showConversationList(phone.page);
   phone.uplink.cut();
   for (let start = 0; start < MESSAGE_COUNT; start += BATCH_LENGTH) {
     const createText = (/** @type {number} */ index) => `Report ${start + index}`.padEnd(100, ".");

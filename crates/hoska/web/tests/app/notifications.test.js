@@ -1,7 +1,7 @@
 /** @file System notifications, and the sound of an urgent message. */
 
 import assert from "node:assert/strict";
-import { findRow } from "../support/actions.js";
+import { findRow, showConversationList } from "../support/actions.js";
 import { waitUntil } from "../support/processes.js";
 import { testApp } from "./support/fixture.js";
 
@@ -26,7 +26,7 @@ testApp("a background app notifies without the text, and urgency sounds", async 
   await phone.waitForUnreadCount(groupId, 0);
   assert.deepEqual(await listNotifications(), []);
 
-  await page.goBack();
+  await showConversationList(page);
   // A headless browser's tabs never lose the focus.
   await page.evaluate(() => void (document.hasFocus = () => false));
   await laptop.sendTexts(groupId, ["private"]);

@@ -10,6 +10,7 @@ import {
   openConversation,
   scanQrCode,
   sendText,
+  showConversationList,
 } from "../support/actions.js";
 import { IS_FIREFOX } from "../support/browsers.js";
 import { waitUntil } from "../support/processes.js";
@@ -100,11 +101,12 @@ testApp("a volunteer joins with a link, and adds a second phone by scanning", as
   await openConversation(phone.page, "Water");
   await sendText(phone.page, "joined");
 
-  await phone.page.goBack();
+  await showConversationList(phone.page);
   await openAccount(phone);
   await clickButton(phone.page, "Add a device");
   await clickButton(sibling.page, "Join with a link");
-  await scanQrCode(phone.page, sibling.page);
+  // A phone's screen has at least two pixels per CSS pixel, which this dense code needs.
+  await scanQrCode(phone.page, sibling.page, 2);
   await clickButton(sibling.page, "Continue");
   await sibling.page.getByText("becomes a device of Amina").waitFor();
   await clickButton(sibling.page, "Ask to join");
@@ -121,7 +123,7 @@ testApp("a phone links another by its QR code, and a third recovers", async (fix
     fixture.startPhone(null),
   ]);
   await sibling.submitSetup("Link to my other device", fixture.networkField);
-  await phone.page.goBack();
+  await showConversationList(phone.page);
   await openAccount(phone);
   await clickButton(phone.page, "Link a device");
   await scanQrCode(sibling.page, phone.page);
@@ -151,7 +153,7 @@ testApp("a backup restores in another browser and on the command line", async (f
   ]);
   await laptop.sendTexts(groupId, ["old"]);
   await findRow(phone.page, "old").waitFor();
-  await phone.page.goBack();
+  await showConversationList(phone.page);
   await openAccount(phone);
   await clickButton(phone.page, "Back up");
   const backup = await phone.saveDownload(phone.page.getByText("Save the backup"));
@@ -184,7 +186,7 @@ testApp("exports and imports files without a connection", async (fixture) => {
   phone.uplink.cut();
   await sendText(phone.page, "carried out");
   await laptop.sendTexts(groupId, ["carried in"]);
-  await phone.page.goBack();
+  await showConversationList(phone.page);
   await phone.page.locator(".device-status").click();
   const exported = await phone.saveDownload(phone.page.getByText("Export to a file"));
   await laptop.importLines([`${exported}`]);

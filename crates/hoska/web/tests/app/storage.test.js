@@ -3,7 +3,12 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFile } from "node:fs/promises";
-import { clickButton, findComposerInput, openConversation } from "../support/actions.js";
+import {
+  clickButton,
+  findComposerInput,
+  openConversation,
+  showConversationList,
+} from "../support/actions.js";
 import { IS_FIREFOX } from "../support/browsers.js";
 import { waitUntil } from "../support/processes.js";
 import { testApp, waitForTexts } from "./support/fixture.js";
@@ -104,7 +109,9 @@ testApp("a locked store has no plaintext, and starts only with its passphrase", 
   await clickButton(phone.page, "Unlock");
   await phone.waitForConversations();
   const network = await readFile(fixture.network.networkFile, "utf8");
-  assert((await phone.sendRequest("PUT", "/app/network", JSON.stringify({ network, passphrase }))).ok);
+  assert(
+    (await phone.sendRequest("PUT", "/app/network", JSON.stringify({ network, passphrase }))).ok,
+  );
   assert((await phone.sendRequest("POST", "/app/backup", "{}")).ok);
   phone.uplink.restore();
   await waitForTexts(laptop, groupId, [text]);
@@ -128,7 +135,7 @@ testApp(
   "a full quota refuses visibly, and loses nothing",
   async (fixture) => {
     const { phone, laptop, groupId } = await fixture.startGroup();
-    await phone.page.goBack();
+    await showConversationList(phone.page);
     const { usage = 0 } = await phone.page.evaluate(() => navigator.storage.estimate());
     await phone.setQuota(usage + (24 << 20));
     /** @type {string[]} */
@@ -145,13 +152,22 @@ testApp(
     }
     await phone.page.getByText("This device is full").first().waitFor();
     await openConversation(phone.page, "Water");
-    const refusedText = "x".repeat(60_000);
-    await findComposerInput(phone.page).fill(refusedText);
-    await clickButton(phone.page, "Send");
-    await phone.page
-      .getByText(/disk is full/)
-      .first()
-      .waitFor();
+    // Pages that were freed since may hold a few more.
+    const refusal = phone.page.getByText(/disk is full/);
+    while ((await refusal.count()) === 0) {
+      const text = `${accepted.length} `.padEnd(60_000, "x");
+      await findComposerInput(phone.page).fill(text);
+      await clickButton(phone.page, "Send");
+      const isStored = async () => {
+        const path = `groups/${groupId}/messages?order=descending&limit=1`;
+        return (await phone.call("GET", path)).messages[0].text === text;
+      };
+      await waitUntil(
+        "it is stored or refused",
+        async () => (await refusal.count()) > 0 || isStored(),
+      );
+      if (await isStored()) accepted.push(text);
+    }
     await laptop.sendMessage(groupId, { text: "evacuate", urgent: true });
     await phone.page.locator(".urgent-bar").getByText("evacuate").waitFor();
 

@@ -40,10 +40,15 @@ async function publishVersion(directory, version) {
  */
 function installUpdate(page) {
   return page.evaluate(async () => {
-    const { installing } = await (await navigator.serviceWorker.ready).update();
-    return new Promise((resolve) =>
-      installing?.addEventListener("statechange", () => resolve(installing.state)),
-    );
+    const registration = await navigator.serviceWorker.ready;
+    return new Promise((resolve) => {
+      registration.addEventListener("updatefound", () => {
+        const { installing } = registration;
+        installing?.addEventListener("statechange", () => resolve(installing.state));
+      });
+      // Browsers differ in whether a failed installation rejects this.
+      registration.update().catch(() => {});
+    });
   });
 }
 

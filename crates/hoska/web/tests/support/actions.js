@@ -67,10 +67,10 @@ export async function chooseFile(page, buttonName, file) {
  * Draws the QR code on a page into a PNG. In Firefox, a screenshot violates the security policy.
  * @param {Page} page
  */
-async function captureQrCode(page) {
-  const url = await page.getByRole("img", { name: "QR code" }).evaluate((element) => {
+async function captureQrCode(page, pixelRatio = 1) {
+  const url = await page.getByRole("img", { name: "QR code" }).evaluate((element, pixelRatio) => {
     const { x, y, width } = /** @type {SVGSVGElement} */ (element).viewBox.baseVal;
-    const side = element.getBoundingClientRect().width;
+    const side = element.getBoundingClientRect().width * pixelRatio;
     const canvas = Object.assign(document.createElement("canvas"), { width: side, height: side });
     const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     context.scale(side / width, side / width);
@@ -80,7 +80,7 @@ async function captureQrCode(page) {
     context.fillStyle = "white";
     context.fillRect(x, y, width, width);
     return canvas.toDataURL();
-  });
+  }, pixelRatio);
   return Buffer.from(url.split(",")[1], "base64");
 }
 
@@ -108,8 +108,8 @@ export async function drawPhoto(page, options) {
  * @param {Page} source
  * @param {Page} target
  */
-export async function scanQrCode(source, target) {
-  const buffer = await captureQrCode(source);
+export async function scanQrCode(source, target, pixelRatio = 1) {
+  const buffer = await captureQrCode(source, pixelRatio);
   await clickButton(target, "Scan a QR code");
   await chooseFile(target, "Choose an image", { name: "code.png", mimeType: "image/png", buffer });
   await target.getByRole("dialog", { name: "Scan a QR code" }).waitFor({ state: "detached" });

@@ -5,7 +5,7 @@ import { mkdtemp } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { openConversation } from "../../support/actions.js";
-import { Network, waitUntil } from "../../support/processes.js";
+import { Network, TIMEOUT_MS, waitUntil } from "../../support/processes.js";
 import { startAppServer } from "./app-server.js";
 import { Phone } from "./phone.js";
 
@@ -82,7 +82,7 @@ class AppFixture {
  * @param {import("node:test").TestOptions} options
  */
 export function testApp(name, runTest, options = {}) {
-  test(name, options, async (context) => {
+  test(name, { timeout: 5 * TIMEOUT_MS, ...options }, async (context) => {
     const fixture = new AppFixture(await (shared ??= startShared()));
     context.after(() => fixture.stop());
     await runTest(fixture, context);
