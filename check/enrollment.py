@@ -7,12 +7,14 @@ Every person is a `hoska device` process. Their stores are created first, which 
 
 import argparse
 import json
+import multiprocessing
 import statistics
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 from check.client import Client, UnreachableError, run_command, run_device, wait_until
@@ -60,6 +62,21 @@ class LatencyProbe:
                 latency = self._arrival_times[event_ids[operation_id]] - send_time
                 periods["before" if send_time < start else "during"].append(latency)
         return {name: summarize_durations(values) for name, values in periods.items()}
+
+
+def run_probe(sender: Client, receiver: Client, group_id: str, connection: Connection) -> None:
+    """Run in a process of its own, whose interpreter lock the applicants' threads do not hold."""
+    probe = LatencyProbe(sender, receiver, group_id)
+    connection.send(probe.measure_latencies(*connection.recv()))
+
+
+def start_probe(sender: Client, receiver: Client, group_id: str) -> Connection:
+    """Call it while all other threads are idle. The child takes over the clients' connections."""
+    own_end, other_end = multiprocessing.Pipe()
+    arguments = (sender, receiver, group_id, other_end)
+    context = multiprocessing.get_context("fork")
+    context.Process(target=run_probe, args=arguments, daemon=True).start()
+    return own_end
 
 
 def summarize_durations(durations: list[float]) -> Json:
@@ -131,8 +148,8 @@ def enroll_people(options: argparse.Namespace, directory: Path, stack: ExitStack
     stores = list(pool.map(lambda name: create_store(name, "--enroll", link["link"]), names))
 
     probes = {
-        "team": LatencyProbe(users[0], users[1], team_id),
-        "other_group": LatencyProbe(users[2], users[3], other_id),
+        "team": start_probe(users[0], users[1], team_id),
+        "other_group": start_probe(users[2], users[3], other_id),
     }
     start = time.monotonic() + BASELINE_S
 
@@ -149,7 +166,9 @@ def enroll_people(options: argparse.Namespace, directory: Path, stack: ExitStack
         approve_requests(coordinator, link["link_id"], count)
     people, join_times = zip(*results, strict=True)
     end = max(join_times)
-    latencies = {name: probe.measure_latencies(start, end) for name, probe in probes.items()}
+    for probe in probes.values():
+        probe.send((start, end))
+    latencies = {name: probe.recv() for name, probe in probes.items()}
 
     def save_greeting(client: Client) -> str:
         return wait_until_saved(client, send_message(client, team_id, "Hello"))

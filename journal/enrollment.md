@@ -3,7 +3,7 @@
 ## The problem
 
 An IT lead counted 11 steps per person: the operator issues a credential file with the offline key, the file travels to the device, and a
-contact of 738 characters travels back to an admin of each group. A network file with 120 relays has over 20 KB, and a QR code holds 2,953 bytes.
+contact of 738 characters travels back to an admin of each group. A network file lists every relay, and a QR code holds 2,953 bytes.
 
 ## Who counts the uses
 
@@ -45,3 +45,11 @@ the legitimate ones in the directory, 32 bytes each, because a thief can backdat
 - A key event in the link's topic would have made relays write its invitations into any inbox. Applicants publish only notices.
 - Relays had no wall clock. Without one, every old poster could fill their disks with control events, which never expire. The expiry is now the one use of that clock.
 - A restored backup would have revived a revoked link that approves automatically. A restore revokes all links.
+
+## Mistakes that review and testing found
+
+- The link's directory is signed with the link's own key, which every holder has. Off-boarding accepted its user tags, so an altered link could make a
+  new device refuse a user for good. A device now copies only the relays from it, and acts only on tags that the operator has signed.
+- A device kept one request, so it ignored the approval of an earlier one. It keeps one for each link.
+- A device decided at the request whether its credential was refused, which it cannot know offline. It now also decides when a refusal is followed by an
+  outage, but only while no relay has accepted the request: a refusal can be a lie, and the device gives up its certificate.

@@ -48,6 +48,17 @@ pub enum SetupMode {
         /// The user's newest contact. The devices that it revokes cannot revoke the new one.
         previous_contact: Option<String>,
     },
+    /// That of the user of a recovery key, who asks for admission like a new user.
+    RecoveryWithLink {
+        /// Text that contains an enrollment link for people.
+        link: String,
+        /// The user's display name.
+        name: String,
+        /// The key.
+        recovery_key: String,
+        /// As in [`Self::Recovery`].
+        previous_contact: Option<String>,
+    },
 }
 
 /// A complete store that is not yet in its directory. Dropping the value discards it, so show the
@@ -113,6 +124,13 @@ impl NewDevice {
                     create_environment(),
                 )?;
                 (engine, None)
+            }
+            SetupMode::RecoveryWithLink { link, name, recovery_key: key, previous_contact } => {
+                let contact = previous_contact.as_deref();
+                (
+                    Engine::recover_with_link(directory, &link, &name, &key, contact, environment)?,
+                    None,
+                )
             }
         };
         let identity = engine.get_identity()?;

@@ -81,6 +81,21 @@ fn create_from_link(
     Ok(device.commit().map(|()| recovery_key)?)
 }
 
+/// Like `recover_user`, with an enrollment `link` for people instead of a network file.
+#[uniffi::export(default(previous_contact = None, secret = None))]
+fn recover_with_link(
+    directory: &str,
+    link: String,
+    name: String,
+    recovery_key: String,
+    previous_contact: Option<String>,
+    secret: Option<StoreSecret>,
+) -> Result<(), HoskaError> {
+    check_name(&name)?;
+    let mode = SetupMode::RecoveryWithLink { link, name, recovery_key, previous_contact };
+    Ok(NewDevice::stage_natively(stage_store(directory, secret)?, mode, None)?.commit()?)
+}
+
 /// Gives the closed store in `directory` the credential and the relays of a new network file.
 #[uniffi::export(default(secret = None))]
 fn set_network(

@@ -371,6 +371,7 @@ impl DeviceCore {
     /// `start_sequence` is the end of the feed before the step of the relay protocol.
     fn finish_iteration(&mut self, start_sequence: Sequence) {
         let needs_step = self.advance_wrap_audit() | self.update_peers(start_sequence);
+        self.engine.set_refused_credential(self.client.find_refused_credential());
         self.report_progress(self.clock.get_time());
         self.idle_schedule.run_step(&mut self.engine, self.clock.get_time());
         let deadlines = [

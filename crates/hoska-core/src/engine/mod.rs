@@ -90,6 +90,8 @@ pub struct Engine {
     upload_state: UploadState,
     group_caches: GroupCaches,
     offboarding: offboarding::OffboardingChanges,
+    /// See [`Self::set_refused_credential`].
+    refused_credential: Option<hoska_wire::signature::Signature>,
     workload: Workload,
     /// What [`Self::review_contacts`] has reported before a catch-up, until the group's next addition.
     user_reviews:
@@ -336,6 +338,7 @@ impl Engine {
             backup_source: BackupSource::default(),
             directory: directory.clone(),
             offboarding: Default::default(),
+            refused_credential: None,
             workload: Workload::Live,
             user_reviews: lru::LruCache::unbounded(),
             is_spilling: true,

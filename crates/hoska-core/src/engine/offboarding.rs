@@ -127,10 +127,10 @@ impl Engine {
             let new_tags = Vec::from_iter(
                 network.directory.iter_user_tags().filter(|it| !known_tags.contains(it)),
             );
-            if new_tags.is_empty() {
+            // `verify_directory` would also accept the directory that an applicant has signed itself.
+            if new_tags.is_empty() || network.directory.verify(&network.operator_key).is_err() {
                 return Ok(());
             }
-            network.verify_directory().map_err(Error::from_corruption)?;
             new_tags.iter().try_for_each(|tag| tables.insert_tag(*tag))?;
             for topic in transaction.groups.list_live_groups()? {
                 queue_offboarding_check(transaction, topic)?;

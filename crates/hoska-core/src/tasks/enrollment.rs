@@ -170,11 +170,12 @@ impl<'a> Links<'a> {
     }
 }
 
-/// The row of `own_enrollment`.
+/// A row of `own_enrollment`.
 pub struct OwnRow {
     pub link: EnrollmentLink,
     pub event_id: EventId,
     pub answer: Option<EnrollmentAnswer>,
+    pub is_adopted: bool,
 }
 
 /// The table `own_enrollment`.
@@ -185,18 +186,31 @@ impl<'a> OwnEnrollment<'a> {
         Self(tables)
     }
 
-    pub fn replace_request(&self, link: &EnrollmentLink, event_id: EventId) -> Result<(), Error> {
-        let replace = "REPLACE INTO own_enrollment VALUES (1, ?, ?, NULL)";
-        Ok(self.0.execute(replace, (codec::encode(link), event_id.0)).map(drop)?)
+    pub fn insert_request(&self, link: &EnrollmentLink, event_id: EventId) -> Result<(), Error> {
+        let insert = "INSERT INTO own_enrollment VALUES (?, ?, ?, NULL, 0)";
+        Ok(self.0.execute(insert, (link.id().0, codec::encode(link), event_id.0)).map(drop)?)
     }
 
-    pub fn find_request(&self) -> Result<Option<OwnRow>, Error> {
-        let query = "SELECT link, event_id, answer FROM own_enrollment";
-        let parse_row = |(link, event_id, answer): (Vec<u8>, _, Option<Vec<u8>>)| {
+    /// Makes the request to the link `id` the latest. Returns false if there is none.
+    pub fn select_request(&self, id: PublicKey) -> Result<bool, Error> {
+        let replace = "REPLACE INTO own_enrollment SELECT * FROM own_enrollment WHERE id = ?";
+        Ok(self.0.execute(replace, [id.0])? > 0)
+    }
+
+    pub fn mark_adopted(&self, id: PublicKey) -> Result<(), Error> {
+        let update = "UPDATE own_enrollment SET is_adopted = 1 WHERE id = ?";
+        Ok(self.0.execute(update, [id.0]).map(drop)?)
+    }
+
+    /// Lists the latest first.
+    pub fn list_requests(&self) -> Result<Vec<OwnRow>, Error> {
+        let query =
+            "SELECT link, event_id, answer, is_adopted FROM own_enrollment ORDER BY rowid DESC";
+        let parse_row = |(link, event_id, answer, is_adopted): (Vec<u8>, _, Option<Vec<u8>>, _)| {
             let answer = answer.map(|answer| decode(&answer)).transpose()?;
-            Ok(OwnRow { link: decode(&link)?, event_id: EventId(event_id), answer })
+            Ok(OwnRow { link: decode(&link)?, event_id: EventId(event_id), answer, is_adopted })
         };
-        self.0.query_optional(query, [], |row| row.try_into())?.map(parse_row).transpose()
+        self.0.query_all(query, [], |row| row.try_into())?.into_iter().map(parse_row).collect()
     }
 }
 
@@ -222,19 +236,18 @@ pub fn record_request(transaction: &mut Transaction, envelope: &Envelope) -> Res
     Ok(())
 }
 
-/// Keeps the first answer of the device that has issued the link of this device's request.
+/// Keeps the first answer of the device that has issued the link of one of this device's requests.
 pub fn record_own_answer(
     transaction: &mut Transaction,
     sender: DeviceKeys,
     link_id: PublicKey,
     answer: &EnrollmentAnswer,
 ) -> Result<(), Error> {
-    let query = "SELECT link FROM own_enrollment WHERE answer IS NULL";
-    let link: Option<EnrollmentLink> = query_decoded(&transaction.gate, query, [])?;
-    if link.is_some_and(|link| link.id() == link_id && link.issuer == sender) {
-        transaction
-            .gate
-            .execute("UPDATE own_enrollment SET answer = ?", [codec::encode(answer)])?;
+    let query = "SELECT link FROM own_enrollment WHERE id = ? AND answer IS NULL";
+    let link: Option<EnrollmentLink> = query_decoded(&transaction.gate, query, [link_id.0])?;
+    if link.is_some_and(|link| link.issuer == sender) {
+        let update = "UPDATE own_enrollment SET answer = ? WHERE id = ?";
+        transaction.gate.execute(update, (codec::encode(answer), link_id.0))?;
         transaction.work.set_enrollment_work_flag(true);
     }
     Ok(())

@@ -107,7 +107,8 @@ impl EnrollmentLink {
         let relays = self.relays.verify(&self.id()).ok().filter(|it| it.version == 0)?;
         let scope = Scope::Applicant { device_id: device.0 };
         let leaf = Certificate::sign(&self.key, key.public_key(), scope);
-        let directory = relays.clone().sign(&key);
+        // Any holder of the link can sign, so revocations and a retention period must not pass.
+        let directory = Self::sign_relays(relays.relays.clone(), &key);
         let credential = Credential::from_chain(key, &[&self.chain[..], &[leaf]].concat())?;
         credential.verify(&self.operator_key).ok()?;
         let (format_version, operator_key) = (NETWORK_FORMAT_VERSION, self.operator_key);

@@ -100,7 +100,10 @@ impl OffboardingReport {
         if let Self::Credential { chain, signature } = &report {
             let (leaf, issuers) = chain.split_last()?;
             let delegation = Delegation { issuers: issuers.to_vec(), scope: leaf.scope };
-            delegation.verify(&operator_key.public_key(), &leaf.key, &leaf.signature).ok()?;
+            let authorization =
+                delegation.verify(&operator_key.public_key(), &leaf.key, &leaf.signature);
+            // Any holder of a link can certify an applicant's key.
+            authorization.ok().filter(|it| it.restriction.is_none())?;
             leaf.key.verify(CREDENTIAL_CONTEXT, &[&user.0], signature).ok()?;
         }
         Some((sender.derive_id(), report))

@@ -332,6 +332,12 @@ impl Client {
         .min()
     }
 
+    /// Returns the signature of the credential if a relay has refused it, and an outage has followed.
+    pub fn find_refused_credential(&self) -> Option<hoska_wire::signature::Signature> {
+        let outage = self.outage.as_ref().filter(|_| self.links.is_credential_refused)?;
+        (self.last_step_time? >= outage.deadline).then_some(self.links.credential.signature)
+    }
+
     /// Returns the state of the connections and of the catch-up.
     pub fn get_connectivity(&self) -> Connectivity {
         let is_connected = !self.links.is_stalled(self.last_step_time.unwrap_or_default());

@@ -23,7 +23,7 @@ const MIN_DIAL_TIME: Duration = Duration::from_millis(2500);
 /// A time in which no relay responds.
 pub(super) struct Outage {
     /// From when the relays count as unreachable.
-    deadline: Time,
+    pub(super) deadline: Time,
     /// Whether a relay has accepted a connection meanwhile, which restarts the timeout.
     is_accepted: bool,
     /// The store's clock at the latest step.

@@ -60,7 +60,7 @@ pub(super) struct Links {
     /// The relays that have closed a connection before its `Welcome` since the device was last admitted,
     /// each with the earliest time of its first retry.
     refusing_relays: BTreeMap<RelayId, Time>,
-    credential: Credential,
+    pub credential: Credential,
     /// The failovers from an edge that still responded.
     suspicions: RecentCount,
     next_id: u64,

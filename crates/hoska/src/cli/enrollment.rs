@@ -80,7 +80,7 @@ pub struct ExistingLink {
 pub struct Selection {
     #[command(flatten)]
     link: ExistingLink,
-    /// The name of an applicant, or its verification code without spaces
+    /// The name of an applicant, or its verification code
     #[arg(value_name = "APPLICANT", required_unless_present = "all")]
     applicants: Vec<String>,
     /// Select every pending request. An approval omits those that have a warning
@@ -157,8 +157,12 @@ impl Selection {
         let mut requests = connection.list_enrollment_requests(link_id)?;
         requests.retain(|request| request.state == RequestState::Pending);
         let list_candidates = || Ok(requests.iter().map(|it| (it.device_id, it.name.clone())));
-        let named_ids =
-            self.applicants.iter().map(|it| find_unique("pending request", it, list_candidates));
+        let named_ids = self.applicants.iter().map(|query| {
+            // A name that imitates a code must not capture it, so the digits are looked up as an ID.
+            let is_code = requests.iter().any(|it| it.verification_code == *query);
+            let query = if is_code { query.replace(' ', "") } else { query.clone() };
+            find_unique("pending request", &query, list_candidates)
+        });
         let mut device_ids = named_ids.collect::<Result<Vec<DeviceId>, _>>()?;
         let is_approval = decision == RequestState::Approved;
         for request in requests.iter().filter(|_| self.all) {

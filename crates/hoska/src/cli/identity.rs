@@ -25,7 +25,7 @@ pub struct InitCommand {
     #[arg(long, value_name = "FILE", required_unless_present = "enroll", requires = "mode")]
     network: Option<PathBuf>,
     /// Ask to join with this link from a coordinator, or from another device of the user
-    #[arg(long, value_name = "LINK", conflicts_with_all = ["network", "link", "recover", "user", "previous_contact"])]
+    #[arg(long, value_name = "LINK", conflicts_with_all = ["network", "link", "user"])]
     enroll: Option<String>,
     /// Create a user with this display name
     #[arg(long, group = "mode", value_parser = parse_name)]
@@ -81,6 +81,12 @@ impl InitCommand {
         store.secret = self.data_directory.read_new_secret(self.lock)?;
         let is_enrollment = network.is_none();
         let mode = match (network, self.name) {
+            (None, Some(name)) if self.recover => SetupMode::RecoveryWithLink {
+                link: self.enroll.unwrap_or_default(),
+                name,
+                recovery_key: read_recovery_key(output)?,
+                previous_contact: self.previous_contact,
+            },
             (None, name) => SetupMode::Enrollment { link: self.enroll.unwrap_or_default(), name },
             (Some(network), Some(name)) if self.recover => SetupMode::Recovery {
                 network,

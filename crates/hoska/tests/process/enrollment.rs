@@ -5,7 +5,7 @@ use hoska::process::DeviceProcess;
 use hoska_device::model::*;
 use hoska_wire::signature::PublicKey;
 
-use crate::support::command::{format_path, run_command, run_json};
+use crate::support::command::{format_path, run_command, run_json, run_with_input};
 use crate::support::device::build_message;
 use crate::support::{Fixture, OFFLINE, ONLINE, TIMEOUT, wait_until};
 
@@ -200,6 +200,57 @@ fn people_of_a_revoked_coordinator_return_through_another_link() {
     let (dana, group_id) = start_coordinator(&fixture, "Dana");
     bao.request_enrollment(create_link(&dana, &["Water", "--approve-automatically"]).link).unwrap();
     check_delivery(&bao, &dana, group_id);
+}
+
+#[test]
+fn request_from_before_the_refusal_replaces_the_credential() {
+    let fixture = Fixture::start(3);
+    let (amina, _) = start_coordinator(&fixture, "Amina");
+    let link = create_link(&amina, &["--approve-automatically"]);
+    let mut bao = start_applicant(&fixture, &link, "Bao");
+    wait_for_state(&bao, RequestState::Approved);
+    bao.restart(OFFLINE).unwrap();
+    run_operator(&fixture, &["revoke-credential", "Amina"]);
+    run_operator(&fixture, &["publish"]);
+    wait_for_refusal(&amina);
+
+    let (dana, group_id) = start_coordinator(&fixture, "Dana");
+    bao.request_enrollment(create_link(&dana, &["Water", "--approve-automatically"]).link).unwrap();
+    bao.restart(ONLINE).unwrap();
+    check_delivery(&bao, &dana, group_id);
+}
+
+#[test]
+fn approval_of_an_earlier_request_admits_the_device() {
+    let fixture = Fixture::start(3);
+    let (amina, group_id) = start_coordinator(&fixture, "Amina");
+    let link = create_link(&amina, &["Water", "--label", "First"]);
+    let bao = start_applicant(&fixture, &link, "Bao");
+    wait_for_pending(&amina, 1);
+    let request = bao.request_enrollment(create_link(&amina, &[]).link).unwrap();
+    wait_for_pending(&amina, 2);
+    run_json(&amina.data_directory, &["enroll", "approve", "First", &request.verification_code]);
+    check_delivery(&bao, &amina, group_id);
+    assert_eq!(bao.request_enrollment(link.link).unwrap().state, RequestState::Approved);
+}
+
+#[test]
+fn recovery_key_and_link_restore_a_user_who_has_lost_every_device() {
+    let fixture = Fixture::start(3);
+    let (amina, group_id) = start_coordinator(&fixture, "Amina");
+    let link = create_link(&amina, &["Water", "--approve-automatically"]);
+    let init = ["init", "--enroll", &link.link, "--name", "Bao"];
+    let identity = run_json(&fixture.get_path("Lost"), &init);
+    check_delivery(&fixture.start_device("Lost", ONLINE), &amina, group_id);
+
+    let (directory, recover) = (fixture.get_path("Bao"), [&init[..], &["--recover"]].concat());
+    run_with_input(&directory, &recover, "not a key").expect_failure(2, "recovery");
+    run_with_input(&directory, &recover, identity["recovery_key"].as_str().unwrap())
+        .expect_success();
+    let bao = fixture.start_device("Bao", ONLINE);
+    check_delivery(&bao, &amina, group_id);
+    check_delivery(&amina, &bao, group_id);
+    assert_eq!(amina.get_group(group_id).unwrap().members.len(), 2);
 }
 
 #[test]

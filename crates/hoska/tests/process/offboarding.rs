@@ -154,6 +154,23 @@ fn removal_is_not_reported_as_done_without_receipts() {
 }
 
 #[test]
+fn holder_of_a_link_off_boards_nobody() {
+    let fixture = Fixture::start(3);
+    let (amina, _) = start_coordinator(&fixture, "Amina");
+    let mut link = create_link(&amina, &["--approve-automatically"]);
+    let mut altered: hoska_group::EnrollmentLink = link.link.parse().unwrap();
+    let mut directory = altered.relays.verify(&altered.id()).unwrap().clone();
+    let user = amina.get_identity().unwrap().user_id.unwrap();
+    directory.revoked_credentials.push(hoska_wire::credential::derive_user_tag(&user.0));
+    altered.relays = directory.sign(&altered.key);
+    link.link = altered.to_string();
+
+    let bao = start_applicant(&fixture, &link, "Bao");
+    crate::enrollment::wait_for_state(&bao, RequestState::Approved);
+    create_group(&bao, "Shelter", &[&amina]);
+}
+
+#[test]
 fn name_or_prefix_off_boards_nobody() {
     let fixture = Fixture::start(1);
     let root = fixture.get_path("network");

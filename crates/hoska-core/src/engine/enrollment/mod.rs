@@ -29,7 +29,7 @@ impl Engine {
     pub(crate) fn run_enrollment_work(&mut self) -> Result<(), Error> {
         // After a failure it waits for the next request or start, so it cannot starve the groups' work.
         self.memory.work.set_enrollment_work_flag(false);
-        self.adopt_approved_credential()?;
+        self.update_credential()?;
         for id in self.transact(|it| Links::new(*it.gate).list_ids_with_pending())? {
             self.decide_automatically(id)?;
         }

@@ -8,7 +8,7 @@ use hoska_group::{
     Applicant, Contact, DeviceSecrets, EnrollmentAnswer, EnrollmentLink, RecoveryKey, UserLog,
 };
 use hoska_wire::credential::ANSWER_PERIOD_SECONDS;
-use hoska_wire::signature::SigningKey;
+use hoska_wire::signature::{Signature, SigningKey};
 use hoska_wire::{Credential, Network};
 
 use super::format_verification_code;
@@ -66,8 +66,31 @@ impl Engine {
         Ok((engine, recovery_key.map(|key| key.to_text())))
     }
 
-    /// Sends a request to `link`, which replaces any earlier one. The device keeps its credential, unless
-    /// it is still an applicant or `is_credential_refused`.
+    /// Like [`Self::recover_user`], for a user who has no network file: the device asks the issuer of
+    /// `link` for admission. An applicant cannot look up the user's log.
+    pub fn recover_with_link(
+        directory: &Path,
+        link: &str,
+        name: &str,
+        recovery_key: &str,
+        previous_contact: Option<&str>,
+        mut environment: Environment,
+    ) -> Result<Self, Error> {
+        // `request_enrollment` certifies the ID that the recovery draws.
+        let (rng, parsed_link) = (&mut environment.rng, parse_link(link)?);
+        if parsed_link.user.is_some() {
+            return Err(Error::from_argument("link", "it adds a device, which needs no recovery"));
+        }
+        let network =
+            build_network(&parsed_link, SigningKey::generate(rng), &DeviceSecrets::generate(rng))?;
+        let (key, contact) = (recovery_key, previous_contact);
+        let mut engine = Self::recover_user(directory, network, name, key, contact, environment)?;
+        engine.request_enrollment(link, false)?;
+        Ok(engine)
+    }
+
+    /// Sends a request to `link`, unless it has one. The device keeps its credential, unless it is still
+    /// an applicant or `is_credential_refused`.
     pub fn request_enrollment(
         &mut self,
         link: &str,
@@ -94,30 +117,26 @@ impl Engine {
         if self.memory.profile.is_revoked() {
             return Err(Error::from_revocation());
         }
-        let own = self.transact(|it| OwnEnrollment::new(*it.gate).find_request())?;
+        let applicant_network = self.build_applicant_network(&link)?;
         // The issuer answers each device once.
-        if own.is_none_or(|own| own.link.id() != link.id()) {
-            if self.network.credential.is_applicant() || is_credential_refused {
-                let key = self.network.credential.key.clone();
-                self.replace_credential(build_network(
-                    &link,
-                    key,
-                    self.memory.profile.get_secrets(),
-                )?)?;
-            }
+        if !self.transact(|it| OwnEnrollment::new(*it.gate).select_request(link.id()))? {
             self.send_request(&link)?;
+        }
+        if (self.network.credential.is_applicant() || is_credential_refused)
+            && !self.adopt_approved_credential()?
+            && self.find_latest_request()?.is_some_and(|own| own.answer.is_none())
+        {
+            self.replace_credential(applicant_network)?;
         }
         self.describe_own_request()?
             .ok_or_else(|| Error::from_corruption("the own request is missing"))
     }
 
     pub(super) fn describe_own_request(&mut self) -> Result<Option<OwnRequest>, Error> {
+        let Some(OwnRow { link, event_id, answer, .. }) = self.find_latest_request()? else {
+            return Ok(None);
+        };
         self.transact(|transaction| {
-            let Some(OwnRow { link, event_id, answer }) =
-                OwnEnrollment::new(*transaction.gate).find_request()?
-            else {
-                return Ok(None);
-            };
             let (state, grace_seconds) = match transaction.uploads.is_upload_queued(event_id)? {
                 true => (RequestState::Sending, 0),
                 false => (RequestState::Pending, ANSWER_PERIOD_SECONDS),
@@ -133,22 +152,58 @@ impl Engine {
         })
     }
 
-    /// Replaces an applicant's credential with the one in its answer, if that is valid.
-    pub(super) fn adopt_approved_credential(&mut self) -> Result<(), Error> {
-        if !self.network.credential.is_applicant() {
+    /// Records the signature of a credential that relays refuse, while none can be reached.
+    pub(crate) fn set_refused_credential(&mut self, signature: Option<Signature>) {
+        let has_changed = std::mem::replace(&mut self.refused_credential, signature) != signature;
+        if has_changed && signature.is_some() {
+            self.memory.work.set_enrollment_work_flag(true);
+        }
+    }
+
+    /// Replaces an applicant's credential, or a refused one, if a request provides another.
+    pub(super) fn update_credential(&mut self) -> Result<(), Error> {
+        if self.network.credential.is_applicant() {
+            return self.adopt_approved_credential().map(drop);
+        }
+        let is_refused = self.refused_credential == Some(self.network.credential.signature);
+        if !is_refused || self.adopt_approved_credential()? {
             return Ok(());
         }
-        let own = self.transact(|it| OwnEnrollment::new(*it.gate).find_request())?;
-        if let Some(EnrollmentAnswer::Approved(chain)) = own.and_then(|own| own.answer)
-            && let Some(credential) =
-                Credential::from_chain(self.network.credential.key.clone(), &chain)
-            && credential
-                .verify(&self.network.operator_key)
-                .is_ok_and(|it| it.restriction.is_none())
+        // The request was made before the device knew of the refusal. After a relay has accepted one,
+        // only another call replaces the credential, because a refusal can be a lie.
+        if self.describe_own_request()?.is_some_and(|own| own.state == RequestState::Sending)
+            && let Some(own) = self.find_latest_request()?
         {
-            self.replace_credential(Network { credential, ..self.network.clone() })?;
+            self.replace_credential(self.build_applicant_network(&own.link)?)?;
         }
         Ok(())
+    }
+
+    fn find_latest_request(&mut self) -> Result<Option<OwnRow>, Error> {
+        Ok(self.transact(|it| OwnEnrollment::new(*it.gate).list_requests())?.into_iter().next())
+    }
+
+    /// Adopts the latest valid credential that the device has not tried. Returns false if there is none.
+    fn adopt_approved_credential(&mut self) -> Result<bool, Error> {
+        for own in self.transact(|it| OwnEnrollment::new(*it.gate).list_requests())? {
+            if let Some(EnrollmentAnswer::Approved(chain)) = own.answer.filter(|_| !own.is_adopted)
+                && let Some(credential) =
+                    Credential::from_chain(self.network.credential.key.clone(), &chain)
+                && credential
+                    .verify(&self.network.operator_key)
+                    .is_ok_and(|it| it.restriction.is_none())
+            {
+                self.replace_credential(Network { credential, ..self.network.clone() })?;
+                self.transact(|it| OwnEnrollment::new(*it.gate).mark_adopted(own.link.id()))?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn build_applicant_network(&self, link: &EnrollmentLink) -> Result<Network, Error> {
+        let key = self.network.credential.key.clone();
+        build_network(link, key, self.memory.profile.get_secrets())
     }
 
     /// The credential of `network` has the same key, so the device need not restart.
@@ -186,7 +241,7 @@ impl Engine {
             }
             let rng = &mut transaction.environment.rng;
             let request = link.seal_request(&secrets, applicant, credential_key, rng)?;
-            OwnEnrollment::new(*transaction.gate).replace_request(link, request.id())?;
+            OwnEnrollment::new(*transaction.gate).insert_request(link, request.id())?;
             notices::submit_notice(transaction, &request)
         })
     }

@@ -19,12 +19,13 @@ CREATE TABLE enrollment_requests (
 ) STRICT;
 CREATE INDEX enrollment_requests_by_state ON enrollment_requests (link, state);
 
--- The latest request that this device has sent.
+-- The requests that this device has sent. The latest has the highest rowid.
 CREATE TABLE own_enrollment (
-    slot     INTEGER PRIMARY KEY CHECK (slot = 1),
-    link     BLOB NOT NULL,
-    event_id BLOB NOT NULL,
-    answer   BLOB
+    id         BLOB PRIMARY KEY,  -- of the link
+    link       BLOB NOT NULL,
+    event_id   BLOB NOT NULL,
+    answer     BLOB,
+    is_adopted INTEGER NOT NULL   -- whether the device has tried the credential in `answer`
 ) STRICT;
 
 -- A credential has two more optional fields.

@@ -7,6 +7,7 @@ import {
   createAvatar,
   createButton,
   createCheckboxRow,
+  createCopyButton,
   createIconButton,
   createLines,
 } from "../views/widgets.js";
@@ -159,6 +160,11 @@ function confirmRemoval(store, groupId, { user_id, name }) {
   const label = formatUserName(user_id, name, store.findConversation(groupId)?.members ?? []);
   openConfirmation(
     { title: `Remove ${label}?`, text, submitLabel: "Remove", submit },
-    createGroupLabel(store, groupId),
+    createElement(
+      "div",
+      {},
+      createGroupLabel(store, groupId),
+      createCopyButton("Copy their ID for the operator", user_id),
+    ),
   );
 }
