@@ -136,6 +136,13 @@ def enroll_people(options: argparse.Namespace, directory: Path, stack: ExitStack
         stack.enter_context(run_device(binary, create_store(name, "--network", network_file)))
         for name in ("coordinator", "member-1", "member-2", "bystander-1", "bystander-2")
     )
+    # They share only the machine with the applicants, which shows how much of a delay it causes.
+    control_file, _ = start_relays(binary, directory / "control-relays", stack)
+    controls = [
+        stack.enter_context(run_device(binary, create_store(name, "--network", control_file)))
+        for name in ("control-1", "control-2")
+    ]
+    control_id = create_group(controls[0], "Control", controls[1:])
     team_id = create_group(coordinator, "Team", users[:2])
     other_id = create_group(users[2], "Other", users[3:])
     settings = {"group_ids": [team_id], "max_uses": count}
@@ -150,6 +157,7 @@ def enroll_people(options: argparse.Namespace, directory: Path, stack: ExitStack
     probes = {
         "team": start_probe(users[0], users[1], team_id),
         "other_group": start_probe(users[2], users[3], other_id),
+        "other_network": start_probe(controls[0], controls[1], control_id),
     }
     start = time.monotonic() + BASELINE_S
 

@@ -53,3 +53,17 @@ the legitimate ones in the directory, 32 bytes each, because a thief can backdat
 - A device kept one request, so it ignored the approval of an earlier one. It keeps one for each link.
 - A device decided at the request whether its credential was refused, which it cannot know offline. It now also decides when a refusal is followed by an
   outage, but only while no relay has accepted the request: a refusal can be a lie, and the device gives up its certificate.
+
+## Rate
+
+`python3 -m check.enrollment BINARY` starts 300 device processes in 3 s, against 4 relays on the same machine. These are three runs of a release build without
+LTO, with stores on tmpfs and 32 cores at a load of 170 to 190. All 300 were members after 4.3 to 4.6 s, through 10 grants. That is 66 to 71 a second with the tail:
+from a process's start to its membership, p50 was 0.8 to 0.9 s and p99 1.6 to 1.8 s. One run with 600 people took 11.6 s, so this machine does not sustain 100 a second.
+
+| p99 of messages between existing users | Before | During |
+|---|---|---|
+| In the group that the people join | 9 to 12 ms | 95 to 122 ms |
+| In another group on the same relays | 10 to 11 ms | 67 to 100 ms |
+| On other relays, which share only the machine | 10 to 12 ms; one run had 1,171 ms, unexplained | 29 to 36 ms |
+
+So the machine explains a part of the delay, and the four relays, which take all handshakes and catch-ups, the rest. They were not profiled.

@@ -25,3 +25,16 @@ A block of zeros decrypts to zeros, because that is what a hole or a lost write 
 
 A store is locked exactly if `store-key.age` exists. A conversion writes and syncs a whole copy first, so creating or removing that file is its commit, and the next
 opening repeats the rest. The copy has a new inode, which would have made the store count as restored, fail its drafts and revoke its links. So the conversion clears the recorded inode first.
+
+## Cost
+
+Three alternating runs of a release build without LTO, on 32 cores at a load of 116 to 205. A store without a lock does not use the VFS.
+
+| | Without a lock | Locked |
+|---|---|---|
+| Catch-up of 100,000 messages | 2.9 to 3.6 s; 3.4 to 3.7 s of CPU | 3.9 to 4.3 s; 4.5 to 4.7 s of CPU |
+| CPU for one live delivery | 1,014 to 1,081 µs | 1,080 to 1,120 µs |
+| Opening | 0.05 to 0.11 s | 0.56 to 0.71 s, for scrypt with 128 MiB |
+| Locking a store of 55 MiB | | 2.0 to 2.3 s |
+
+`xts-mode` encrypts one block per call, which probably explains the catch-up. That was not profiled.
