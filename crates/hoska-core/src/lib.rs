@@ -8,13 +8,13 @@
 //! | `device_core` | Orders calls, commits and network steps |
 //! | `engine` | The methods of `Engine`, commits and backups |
 //! | `work`, `queries` | Run the queued tasks; combine several modules for a read |
-//! | `ingest` | Dispatches received events, and requests missing ones |
+//! | `ingest`, `search` | Dispatch received events, and request missing ones; find text |
 //! | `identity`, `membership`, `messages` | What the user does with devices, members and messages |
 //! | `authoring` | Signs and submits control events and messages; rotates keys |
 //! | `processors` | Verifies and applies one event |
 //! | `standing` | Reacts to a changed group or own log |
 //! | `logs` | Stores and sends the users' device logs |
-//! | `history` | Applied messages, their marks and read state |
+//! | `history` | Applied messages, their corrections, marks and read state |
 //! | `permits` | Decides whether the device may seal or share a key |
 //! | `tasks` | Stores queued changes, removals, reviews and lookups |
 //! | `notices` | Seals and queues notices |

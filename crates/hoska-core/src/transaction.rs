@@ -87,8 +87,8 @@ pub struct Transaction<'a> {
     pub late_authors: BTreeSet<(Topic, Author)>,
     /// Stored events that a query has found damaged, and that must be requested again.
     pub damaged_ids: Vec<EventId>,
-    /// Whether a sibling's read mark may wait for its message. `None` until that is first needed.
-    pub has_sibling_reads: Option<bool>,
+    /// Whether any mark waits for its message. `None` until that is first needed.
+    pub has_early_marks: Option<bool>,
 }
 
 impl<'a> Transaction<'a> {
@@ -137,7 +137,7 @@ impl<'a> Transaction<'a> {
             checked_groups: BTreeSet::new(),
             late_authors: BTreeSet::new(),
             damaged_ids: Vec::new(),
-            has_sibling_reads: None,
+            has_early_marks: None,
         }
     }
 }

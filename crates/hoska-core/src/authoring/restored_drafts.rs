@@ -123,6 +123,10 @@ pub fn adopt_sent_draft(
 ) -> Result<bool, Error> {
     let copies = list_sent_copies(transaction, topic, id, draft)?;
     for copy in &copies {
+        // An erased message cannot be uploaded again, and its retraction is all that matters.
+        if copy.erased.is_some() {
+            continue;
+        }
         // The original may have been lost before it had uploaded the chunks.
         let chunks = sealer::seal_chunks(transaction, &copy.key, Some(id), draft)?;
         if let Content::Attachment(manifest) = &copy.body.content
@@ -207,6 +211,7 @@ fn list_sent_copies(
         class: draft.class,
         parent: draft.get_parent(),
         content: &draft.to_content(Vec::new()),
+        known_hash: None,
     };
     duplicates::list_copies(transaction, &identity)
 }

@@ -47,7 +47,7 @@ impl IdleSchedule {
                 (self.is_blocked, self.next_time) = (true, now + PAUSE);
             }
             Err(error) => {
-                tracing::debug!(%error, "cannot extend the search index or erase a retracted file");
+                tracing::debug!(%error, "cannot extend the search index or erase retracted content");
                 self.next_time = now + FAILURE_PAUSE;
             }
         }

@@ -24,8 +24,8 @@ impl Engine {
         self.transact_with_retry(|it| corrections::edit_message(it, group_id, event_id, &text))
     }
 
-    /// Hides the text, location and file of a message from all readers, and erases the file from
-    /// their devices. It needs the author or, except in a direct conversation, an admin.
+    /// Hides the text, location and file of a message from all readers, whose devices then erase
+    /// them. It needs the author or, except in a direct conversation, an admin.
     pub fn retract_message(
         &mut self,
         group_id: GroupId,

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use hoska_base::Error;
 use hoska_base::model::Sequence;
-use hoska_gate::{Batch, Tables};
+use hoska_gate::{Batch, Change, Entry, Tables};
 use hoska_group::ControlKey;
-use hoska_wire::{Envelope, Epoch, EventId};
+use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
 use serde::{Deserialize, Serialize};
 
 /// What the feed entry of an applied event stores beside the envelope.
@@ -23,6 +23,19 @@ pub struct Position {
     pub epoch: Epoch,
     pub counter: u32,
     pub id: EventId,
+}
+
+/// Returns `entry` with only its header, if it has content of `topic` from `first_class` on.
+pub fn prune_entry(entry: Entry, topic: Topic, first_class: Class) -> Result<Option<Entry>, Error> {
+    if matches!(entry.change, Change::Expired | Change::Flagged) {
+        return Ok(None);
+    }
+    let envelope = parse_envelope(entry.id, entry.payload.clone())?;
+    let is_selected = envelope.topic() == topic
+        && envelope.header().class >= first_class
+        && !envelope.is_pruned();
+    let payload = entry.payload.slice(..envelope.header_bytes().len());
+    Ok(is_selected.then_some(Entry { payload, ..entry }))
 }
 
 /// Reads stored events, and owns the table `completed_events`.

@@ -40,11 +40,21 @@ impl<'a> Corrections<'a> {
             "INSERT OR IGNORE INTO corrections VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (sequence, id.0, topic.0, target, user, is_admin, is_retraction, epoch, counter),
         )?;
-        if is_retraction {
-            let insert = "INSERT OR IGNORE INTO pending_erasures VALUES (?, ?)";
-            self.tables.execute(insert, (target, topic.0))?;
-        }
-        Ok(())
+        self.queue_erasure(topic, correction.target)
+    }
+
+    /// Has the stored content of `target` reviewed, if any retraction names it.
+    pub fn queue_erasure(&self, topic: Topic, target: EventId) -> Result<(), Error> {
+        let insert = "INSERT OR IGNORE INTO pending_erasures SELECT target, topic FROM corrections
+                      WHERE target = ? AND topic = ? AND is_retraction LIMIT 1";
+        Ok(self.tables.execute(insert, (target.0, topic.0)).map(drop)?)
+    }
+
+    /// Lists the edits that `author` has made of `target`, marked ones included.
+    pub fn list_edits(&self, target: EventId, author: UserId) -> Result<Vec<EventId>, Error> {
+        let query =
+            "SELECT id FROM corrections WHERE target = ? AND user = ? AND NOT is_retraction";
+        Ok(self.tables.query_all(query, (target.0, author.0), |row| row.get(0).map(EventId))?)
     }
 
     /// Lists the unmarked corrections of the message `id` or of a duplicate of it, by its `author` or
@@ -113,7 +123,7 @@ impl<'a> Corrections<'a> {
     }
 }
 
-/// Returns whether a retraction may have a file to erase. It needs no transaction.
+/// Returns whether a retraction may have content to erase. It needs no transaction.
 pub fn has_pending_erasures(connection: &rusqlite::Connection) -> Result<bool, Error> {
     Ok(connection.prepare_cached("SELECT 1 FROM pending_erasures")?.exists([])?)
 }

@@ -105,8 +105,20 @@ pub fn is_retracted(transaction: &mut Transaction, message: &StoredMessage) -> R
     Ok(find_effect(transaction, message)?.is_some_and(|effect| effect.is_retraction()))
 }
 
-/// Returns a retraction of `message` that counts, or else its last edit.
+/// Returns a retraction of `message` that counts, or else its last edit. If a retraction has stopped
+/// counting, what it has erased is reported as damaged, and so is fetched again.
 pub fn find_effect(
+    transaction: &mut Transaction,
+    message: &StoredMessage,
+) -> Result<Option<Effect>, Error> {
+    let effect = select_effect(transaction, message)?;
+    if message.erased.is_some() && !effect.as_ref().is_some_and(Effect::is_retraction) {
+        return Err(Error::DamagedEvent(message.envelope.id()));
+    }
+    Ok(effect)
+}
+
+fn select_effect(
     transaction: &mut Transaction,
     message: &StoredMessage,
 ) -> Result<Option<Effect>, Error> {
@@ -127,6 +139,9 @@ pub fn find_effect(
             false => stored::find_message(transaction, topic, target)?,
         };
         let target_key = &copy.as_ref().unwrap_or(message).key;
+        if !is_retraction && event.erased.is_some() {
+            return Err(Error::DamagedEvent(id));
+        }
         if !is_retraction {
             // Only the last edit is opened, so that invalid ones cannot multiply the cost of a read.
             let text = match &event.body.content {

@@ -14,6 +14,8 @@ pub struct DraftIdentity<'a> {
     pub parent: Option<EventId>,
     /// The chunks of a file do not count, because they depend on the key.
     pub content: &'a Content,
+    /// The result of [`Self::compute_hash`] if `content` is erased.
+    pub known_hash: Option<[u8; 32]>,
 }
 
 impl<'a> DraftIdentity<'a> {
@@ -26,11 +28,15 @@ impl<'a> DraftIdentity<'a> {
             class: header.class,
             parent: header.dependencies.first().copied(),
             content: &message.body.content,
+            known_hash: message.erased.and_then(|erased| erased.draft_hash),
         })
     }
 
     pub fn compute_hash(&self) -> [u8; 32] {
-        let Self { topic, author, operation_id, class, parent, content } = self;
+        let Self { topic, author, operation_id, class, parent, content, known_hash } = self;
+        if let Some(hash) = known_hash {
+            return *hash;
+        }
         let content = match content {
             Content::Text(text) => codec::encode(&(0, text)),
             Content::Location(location) => codec::encode(&(1, location)),

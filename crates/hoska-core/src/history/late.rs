@@ -8,6 +8,7 @@ use hoska_group::{Author, Cutoff, DeviceId, Group, Message};
 use hoska_wire::{Epoch, EventId, Topic};
 
 use crate::events::chains::{Link, get_previous_link};
+use crate::history::correction_table::Corrections;
 use crate::history::marks::list_marked_authors;
 use crate::history::{acknowledgments, chains, duplicates, marks, unread_counts};
 use crate::transaction::Transaction;
@@ -106,6 +107,10 @@ pub fn set_late_mark(
         unread_counts::adjust_unread_count(transaction, topic, id, if is_marked { -1 } else { 1 })?;
     }
     duplicates::update_marked_copy(transaction, topic, id, is_marked)?;
+    let corrections = Corrections::new(*transaction.gate);
+    corrections
+        .find_target(id)?
+        .map_or(Ok(()), |target| corrections.queue_erasure(topic, target))?;
     Ok(transaction.gate.record_flag(id)?)
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use hoska_base::Error;
 use hoska_wire::{ShortId, Topic};
 
+use crate::history::early_marks::{self, EarlyMark};
 use crate::history::{deletions, read_state, stored};
 use crate::transaction::Transaction;
 
@@ -26,10 +27,7 @@ pub fn record_sibling_reads(
             }
         }
         if !is_applied {
-            transaction
-                .gate
-                .execute("INSERT OR IGNORE INTO sibling_reads VALUES (?)", [short_id.0])?;
-            transaction.has_sibling_reads = Some(true);
+            early_marks::insert_early_mark(transaction, *short_id, EarlyMark::Read)?;
         }
     }
     if epochs.is_empty()
@@ -39,14 +37,4 @@ pub fn record_sibling_reads(
         return Ok(());
     }
     read_state::merge_read_ranges(transaction, topic, epochs)
-}
-
-/// Returns whether a sibling has read the message `id` that is being applied, and forgets that.
-pub fn take_sibling_read(transaction: &mut Transaction, id: ShortId) -> Result<bool, Error> {
-    // The table is usually empty, and a catch-up then costs one query per transaction.
-    let known = transaction.has_sibling_reads;
-    let has_rows =
-        known.map_or_else(|| transaction.gate.has_row("SELECT 1 FROM sibling_reads", []), Ok)?;
-    transaction.has_sibling_reads = Some(has_rows);
-    Ok(has_rows && transaction.gate.execute("DELETE FROM sibling_reads WHERE id = ?", [id.0])? > 0)
 }

@@ -10,6 +10,7 @@ use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use crate::events::records::{Annotation, is_damaged, parse_envelope};
 use crate::groups::keyring::{KeyAccess, ReadKey};
+use crate::history::erased::{Erased, ErasedMessages};
 use crate::transaction::Transaction;
 
 /// An applied message or chunk, decrypted.
@@ -21,6 +22,8 @@ pub struct StoredMessage {
     pub body: Message,
     /// False only if it is not late, corrected or a duplicate, which saves a page those lookups.
     pub may_be_marked: bool,
+    /// Set if a retraction has erased the content of `body`.
+    pub erased: Option<Erased>,
 }
 
 impl StoredMessage {
@@ -66,10 +69,14 @@ fn open_stored_message(
         return Ok(None);
     };
     let envelope = parse_envelope(id, payload)?;
+    let remainder = match envelope.is_pruned() {
+        true => ErasedMessages::new(*transaction.gate).find_remainder(id)?,
+        false => None,
+    };
     let (Annotation::Message { .. } | Annotation::Chunk { .. }, Some(key_id), true) = (
         decode(&annotation)?,
         envelope.header().key_id(),
-        envelope.topic() == topic && !envelope.is_pruned(),
+        envelope.topic() == topic && (!envelope.is_pruned() || remainder.is_some()),
     ) else {
         return match is_damaged(id, envelope.bytes().clone()) {
             true => Err(Error::DamagedEvent(id)),
@@ -80,9 +87,12 @@ fn open_stored_message(
     let KeyAccess::Readable(key) = get_key_access(transaction, topic, key_id)? else {
         return Err(build_error());
     };
-    let body = open_message(&envelope, &key.content_key).map_err(|_| build_error())?;
+    let (body, erased) = match remainder {
+        Some((body, erased)) => (body, Some(erased)),
+        None => (open_message(&envelope, &key.content_key).map_err(|_| build_error())?, None),
+    };
     let author = key.view.get_author(body.author_index).ok_or_else(build_error)?;
-    Ok(Some(StoredMessage { sequence, envelope, key, author, body, may_be_marked: true }))
+    Ok(Some(StoredMessage { sequence, envelope, key, author, body, may_be_marked: true, erased }))
 }
 
 /// Turns the error for a damaged event into `None` and a request, so that a list shows the others.

@@ -10,6 +10,7 @@ use hoska_wire::{Class, EventId, Topic};
 use crate::arguments::check_length;
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::history::correction_table::Corrections;
+use crate::history::erased::ErasedMessages;
 use crate::outbox::draft::Draft;
 use crate::transaction::Transaction;
 
@@ -57,6 +58,12 @@ pub(super) fn build_draft(
 }
 
 fn find_parent_key(transaction: &Transaction, topic: Topic, id: EventId) -> Result<EventId, Error> {
+    // Nobody may have the parent anymore, without which no relay or device takes the reply.
+    if ErasedMessages::new(*transaction.gate).find_remainder(id)?.is_some() {
+        return Err(Error::NotPermitted(
+            "the parent message is retracted; send it as no reply".into(),
+        ));
+    }
     let is_applied = matches!(
         transaction.gate.get_state(id)?,
         Some(State::Settled(Outcome::Applied | Outcome::Opaque))

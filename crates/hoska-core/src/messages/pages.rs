@@ -13,6 +13,7 @@ use hoska_group::Content;
 use hoska_wire::{Class, Epoch, Topic};
 
 use crate::events::records::Position;
+use crate::history::correction_table::Corrections;
 use crate::history::corrections::{self, Effect};
 use crate::history::stored::{self, StoredMessage};
 use crate::history::{acknowledgments, duplicates, marks, positions, read_state, urgent_marks};
@@ -94,8 +95,16 @@ fn find_page_start(
 /// Returns whether the author's previous message is missing, although this device could read it.
 fn follows_gap(transaction: &Transaction, stored: &StoredMessage) -> Result<bool, Error> {
     let Some(previous) = stored.body.previous else { return Ok(false) };
+    // Members have erased such a message, so it may never arrive.
+    let is_retracted = || {
+        let (topic, author) = (stored.envelope.topic(), stored.author.author.user);
+        let candidates =
+            Corrections::new(*transaction.gate).list_candidates(topic, previous, author)?;
+        Ok::<_, Error>(candidates.first().is_some_and(|it| it.is_retraction))
+    };
     Ok(!matches!(transaction.gate.get_state(previous)?, Some(State::Settled(_)))
-        && transaction.keyring.has_secret_for(previous)?)
+        && transaction.keyring.has_secret_for(previous)?
+        && !is_retracted()?)
 }
 
 pub fn build_message(
@@ -143,7 +152,7 @@ fn build_message_with_gap(
                 && urgent_marks::has_urgent_mark(transaction, source_id)?
                 && !marks::is_marked_late(transaction, id)?));
     let is_unread = read_state::is_unread(transaction, &stored)?;
-    let StoredMessage { sequence, envelope, key, author, body, may_be_marked } = stored;
+    let StoredMessage { sequence, envelope, key, author, body, may_be_marked, .. } = stored;
     let member = key.view.view.find_member(author.author.user);
     let (text, location, attachment) = match body.content {
         _ if retraction.is_some() => (None, None, None),

@@ -8,7 +8,7 @@ use hoska_wire::{Class, Envelope, EventId};
 use crate::events::admission::{Source, offer_event};
 use crate::events::damage::repair_duplicate;
 use crate::events::{ConditionKind, discarded_events};
-use crate::history::deletions;
+use crate::history::{deletions, erasure};
 use crate::transaction::Transaction;
 
 /// Copies of one key event can carry different wraps, so even a duplicate can add something.
@@ -56,7 +56,10 @@ pub fn offer_envelope(
             }
             Ok(Some(candidate))
         }
-        None => deletions::restore_chunk(transaction, envelope).map(|()| None),
+        None => {
+            deletions::restore_chunk(transaction, envelope)?;
+            erasure::restore_message(transaction, envelope).map(|()| None)
+        }
     }
 }
 

@@ -12,8 +12,11 @@ use crate::events::ConditionKind;
 use crate::events::records::{Annotation, parse_intact};
 use crate::groups::keyring::{KeyAccess, ReadKey};
 use crate::groups::verifier::Unverified;
+use crate::history::correction_table::Corrections;
+use crate::history::early_marks::{self, EarlyMark};
+use crate::history::erased::ErasedMessages;
 use crate::history::{
-    acknowledgments, chains, corrections, duplicates, late, sibling_reads, stored, unread_counts,
+    acknowledgments, chains, corrections, duplicates, late, stored, unread_counts,
 };
 use crate::transaction::Transaction;
 
@@ -104,8 +107,13 @@ pub fn apply_message(
             .records
             .find_envelope(parent_id)?
             .ok_or(Rejection::InvalidParent(parent_id));
+        let is_pruned = parent.as_ref().is_ok_and(Envelope::is_pruned);
         if let Err(rejection) = parent.and_then(|parent| group.check_parent(key.view.id, &parent)) {
             return Ok(transaction.gate.reject(ready, &rejection.to_string())?);
+        }
+        // No relay or device takes this reply without its parent.
+        if is_pruned && ErasedMessages::new(*transaction.gate).record_reply(parent_id)? {
+            transaction.gate.request_payload(parent_id, group.id())?;
         }
     }
     if envelope.header().class == Class::Bulk {
@@ -158,7 +166,11 @@ fn record_message(
     let bucket = transaction.buckets.edit_bucket(envelope)?;
     bucket.next_counter = bucket.next_counter.max(counter.saturating_add(1));
     bucket.last_sequence = sequence;
-    let is_read = sibling_reads::take_sibling_read(transaction, envelope.id().to_short())?;
+    let marks = early_marks::take_early_marks(transaction, envelope.id().to_short())?;
+    if marks.contains(&EarlyMark::Retracted) {
+        Corrections::new(*transaction.gate).queue_erasure(group.id(), envelope.id())?;
+    }
+    let is_read = marks.contains(&EarlyMark::Read);
     if is_incoming {
         unread_counts::record_incoming_message(
             transaction,

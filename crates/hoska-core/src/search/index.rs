@@ -9,6 +9,8 @@ use hoska_wire::{Topic, codec};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use crate::search::filter::SATURATED_FILTER;
+
 const LAST_SEQUENCE: &str = "SELECT ifnull(max(last_sequence), 0) FROM search_blocks";
 
 /// A block lists these by descending sequence.
@@ -83,12 +85,28 @@ impl<'a> SearchIndex<'a> {
     }
 
     /// Deletes the filters of deleted messages, with which their words could be guessed.
-    pub fn delete_filters(&self, mut sequences: BTreeSet<Sequence>) -> Result<(), Error> {
+    pub fn delete_filters(&self, sequences: BTreeSet<Sequence>) -> Result<(), Error> {
+        self.replace_filters(sequences, None)
+    }
+
+    /// Like [`Self::delete_filters`], for messages that can return. Every search then examines them.
+    pub fn saturate_filters(&self, sequences: BTreeSet<Sequence>) -> Result<(), Error> {
+        self.replace_filters(sequences, Some(&SATURATED_FILTER))
+    }
+
+    fn replace_filters(
+        &self,
+        mut sequences: BTreeSet<Sequence>,
+        replacement: Option<&'static [u8]>,
+    ) -> Result<(), Error> {
         while let Some(&first) = sequences.first()
             && let Some((block_sequence, bytes)) = self.find_block(first)?
         {
             let mut entries = decode_block(&bytes)?;
-            entries.retain(|it| !sequences.contains(&block_sequence.saturating_sub(it.distance)));
+            entries.retain_mut(|it| {
+                !sequences.contains(&block_sequence.saturating_sub(it.distance))
+                    || replacement.map(|filter| it.filter = filter).is_some()
+            });
             self.store_block(block_sequence, &entries)?;
             sequences = sequences.split_off(&(block_sequence + 1));
         }

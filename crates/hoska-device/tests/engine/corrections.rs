@@ -2,6 +2,8 @@
 
 use hoska_device::Error;
 use hoska_device::model::*;
+use hoska_device::sync::store::PeerStore;
+use hoska_wire::Envelope;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -28,6 +30,22 @@ fn list_urgent_texts(peer: &mut Peer, group: GroupId) -> Vec<String> {
 
 fn is_not_permitted<T>(result: Result<T, Error>) -> bool {
     matches!(result, Err(Error::NotPermitted(_)))
+}
+
+/// Returns whether any file of the device has the end of `event`.
+fn has_ciphertext(peer: &Peer, event: &Envelope) -> bool {
+    let end = &event.bytes()[event.bytes().len() - 32..];
+    let files = peer.directory.path().read_dir().unwrap();
+    let mut contents = files.map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
+    contents.any(|content| content.windows(end.len()).any(|part| part == end))
+}
+
+/// Answers the device's requests as relays would, and sends nothing else.
+fn supply_requested_events(peer: &mut Peer, events: &[Envelope]) {
+    let missing = peer.list_missing_events(&mut Default::default(), MAX_PAGE_LENGTH).unwrap();
+    let is_requested = |event: &&Envelope| missing.iter().any(|&(_, id)| id == event.id());
+    peer.deliver(events.iter().filter(is_requested).cloned().collect());
+    peer.finish_idle_work();
 }
 
 #[test]
@@ -134,8 +152,14 @@ fn corrections_after_a_removal_do_not_count_in_either_order() {
     bao.edit_message(group, own_id, "forged".into()).unwrap();
 
     cleo.pull(&mut bao);
+    cleo.finish_idle_work();
     assert_eq!(cleo.get_texts(group), ["forged"]);
-    cleo.pull(&mut ana);
+    let events = ana.export();
+    let (others, alarm) = withhold(events.clone(), alarm_id);
+    assert!(!has_ciphertext(&cleo, &alarm));
+    cleo.deliver(others);
+    cleo.finish_idle_work();
+    supply_requested_events(&mut cleo, &events);
     ana.pull(&mut bao);
     assert_eq!(list_urgent_texts(&mut cleo, group), ["evacuate"]);
     for peer in [&mut ana, &mut cleo] {
@@ -173,11 +197,7 @@ fn retraction_erases_the_file_from_the_store() {
     let chunk = envelopes.iter().find(|it| it.bytes().len() > 16_000).unwrap().clone();
     bao.deliver(envelopes);
     let id = bao.get_messages(group)[0].event_id;
-    let has_chunk = |peer: &Peer| {
-        let files = peer.directory.path().read_dir().unwrap();
-        let mut contents = files.map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
-        contents.any(|it| it.windows(32).any(|part| *part == chunk.bytes()[8000..8032]))
-    };
+    let has_chunk = |peer: &Peer| has_ciphertext(peer, &chunk);
     assert!(has_chunk(&bao));
 
     ana.retract_message(group, id).unwrap();
@@ -188,6 +208,48 @@ fn retraction_erases_the_file_from_the_store() {
     assert!(matches!(bao.read_attachment(group, id), Err(Error::NotFound { .. })));
     assert_eq!(bao.get_message(group, id).unwrap().attachment, None);
     assert!(has_chunk(&ana), "the send could never be saved without its chunks");
+}
+
+#[test]
+fn text_is_erased_in_any_order_unless_a_reply_needs_it() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    let ids = ["secret", "answered", "answered late"].map(|text| ana.send_text(group, text));
+    let operation_id = ana.edit_message(group, ids[0], "edited secret".into()).unwrap();
+    ana.send(group, NewMessage { parent: Some(ids[1]), ..build_message("reply") });
+    cleo.pull(&mut ana);
+    cleo.send(group, NewMessage { parent: Some(ids[2]), ..build_message("late reply") });
+    ids.iter().for_each(|&id| _ = ana.retract_message(group, id).unwrap());
+    let mut events = ana.export();
+    let edit_id = ana.get_operation(operation_id).unwrap().event_id.unwrap();
+    let [secret, answered, late, edit] =
+        [ids[0], ids[1], ids[2], edit_id].map(|id| withhold(events.clone(), id).1);
+    ana.finish_idle_work();
+    assert!(has_ciphertext(&ana, &secret), "no relay has it yet");
+
+    for seed in 0..6 {
+        let mut reader = bao.open_snapshot("reader");
+        events.shuffle(&mut StdRng::seed_from_u64(seed));
+        for event in events.iter().chain(&events) {
+            reader.deliver(vec![event.clone()]);
+            reader.finish_idle_work();
+        }
+        let stored = [&secret, &edit, &late, &answered].map(|event| has_ciphertext(&reader, event));
+        assert_eq!(stored, [false, false, false, true], "seed {seed}");
+        let messages = reader.get_messages(group);
+        assert!(messages[..3].iter().all(|it| it.retraction.is_some() && it.author_name == "ana"));
+        let reply = NewMessage { parent: Some(ids[0]), ..build_message("too late") };
+        assert!(is_not_permitted(reader.send_messages(group, vec![reply])));
+
+        let late_reply = cleo.export().into_iter().filter(|it| !events.contains(it));
+        reader.deliver(late_reply.collect());
+        supply_requested_events(&mut reader, &events);
+        let mut courier = bao.open_snapshot("courier");
+        courier.import(reader.export()).unwrap();
+        courier.finish_work();
+        assert_eq!(courier.get_texts(group), ["reply", "late reply"]);
+        assert!(!courier.get_messages(group)[0].follows_gap, "its predecessor is retracted");
+        assert_eq!(courier.get_status().unwrap().held, 0);
+    }
 }
 
 /// Everything that a reader sees of the messages, without what depends on its own feed.
@@ -241,6 +303,7 @@ fn random_corrections_converge_in_any_arrival_order() {
                 reader.deliver(batch.to_vec());
                 reader.finish_idle_work();
             }
+            supply_requested_events(&mut reader, &events);
             let messages = reader.get_messages(group);
             edit_count += messages.iter().filter(|it| it.edit.is_some()).count();
             retraction_count += messages.iter().filter(|it| it.retraction.is_some()).count();

@@ -66,10 +66,19 @@ impl SearchTerms {
         let (before, after) = (&text[..offsets[start]], &text[end..]);
         let leading_cut = before.char_indices().nth_back(LEADING_CHARACTER_COUNT);
         let trailing_cut = after.char_indices().nth(TRAILING_CHARACTER_COUNT);
+        // A part of a word or number misleads, as "…50" does for "150".
+        let shorten_before = |(cut, _): (usize, _)| {
+            let kept = &before[cut..];
+            format!("…{}", kept.split_once(char::is_whitespace).map_or(kept, |(_, words)| words))
+        };
+        let shorten_after = |(cut, _): (usize, _)| {
+            let kept = &after[..cut];
+            format!("{}…", kept.rsplit_once(char::is_whitespace).map_or(kept, |(words, _)| words))
+        };
         Excerpt {
-            before: leading_cut.map_or(before.into(), |(cut, _)| format!("…{}", &before[cut..])),
+            before: leading_cut.map_or(before.into(), shorten_before),
             matched: text[offsets[start]..end].into(),
-            after: trailing_cut.map_or(after.into(), |(cut, _)| format!("{}…", &after[..cut])),
+            after: trailing_cut.map_or(after.into(), shorten_after),
         }
     }
 }
@@ -162,5 +171,11 @@ mod tests {
         let excerpt = build("road école", &format!("{0} École Road {0}", "é".repeat(500)));
         assert_eq!(excerpt.matched, "École");
         assert!(excerpt.before.starts_with("…é") && excerpt.after.ends_with("é…"));
+        let numbers = "1234567890 ".repeat(30);
+        let excerpt =
+            SearchTerms::parse("boat").unwrap().build_excerpt(&format!("{numbers}boat {numbers}"));
+        assert!(
+            excerpt.before.starts_with("…1234567890") && excerpt.after.ends_with("1234567890…")
+        );
     }
 }

@@ -3,7 +3,7 @@
 use hoska_device::model::*;
 
 use crate::support::command::{run_command, run_json};
-use crate::support::device::build_message;
+use crate::support::device::{build_message, get_line_id};
 use crate::support::*;
 
 #[test]
@@ -106,4 +106,45 @@ fn running_device_erases_a_retracted_file_by_itself() {
         .unwrap();
     wait_until("the file is erased", || get_size() < 1 << 20);
     alice.wait_until_all_saved();
+}
+
+#[test]
+fn replies_survive_the_loss_of_all_relays_after_an_erasure() {
+    let mut fixture = Fixture::start(3);
+    let [alice, bob, mut carol] =
+        ["alice", "bob", "carol"].map(|name| fixture.start_user(name, ONLINE));
+    let group_id = alice.create_group_with("Water", &[&bob, &carol]);
+    alice.send_batch(group_id, ["answered", "secret"].map(build_message).into()).unwrap();
+    carol.wait_for_text(group_id, "secret");
+    carol.restart(OFFLINE).unwrap();
+    let ids =
+        Vec::from_iter(alice.list_all_messages(group_id).unwrap().iter().map(|it| it.event_id));
+    carol
+        .send_message(group_id, &NewMessage { parent: Some(ids[0]), ..build_message("reply") })
+        .unwrap();
+    ids.iter().for_each(|&id| _ = alice.retract_message(group_id, id).unwrap());
+    let is_stored = |id| bob.export_lines(0).unwrap().iter().any(|line| get_line_id(line) == id);
+    wait_until("both are erased", || {
+        let messages = bob.list_all_messages(group_id).unwrap_or_default();
+        messages.len() == 2 && !is_stored(ids[0]) && !is_stored(ids[1])
+    });
+
+    carol.restart(ONLINE).unwrap();
+    bob.wait_for_text(group_id, "reply");
+    wait_until("the reply's parent is fetched again", || is_stored(ids[0]));
+    carol.wait_until_all_saved();
+    drop((alice, carol));
+    fixture.wipe_relays(&[0, 1, 2]);
+    let network_file = fixture.cluster.operator.get_network_file();
+    let directory = fixture.get_path("laptop");
+    hoska::process::DeviceProcess::create_store(get_binary(), &directory, &network_file, None)
+        .unwrap();
+    let laptop = fixture.start_device("laptop", ONLINE);
+    bob.link_device(laptop.get_identity().unwrap().link_request.unwrap()).unwrap();
+    laptop.wait_for_text(group_id, "reply");
+    assert_eq!(
+        laptop.list_all_messages(group_id).unwrap().iter().filter(|it| it.text.is_some()).count(),
+        1
+    );
+    bob.wait_until_all_saved();
 }

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 
 use hoska_base::Error;
 use hoska_base::model::{Deletion, Membership, Sequence};
-use hoska_gate::{Change, Entry};
 use hoska_store::reserve::Priority;
 use hoska_wire::{Class, EventId, Topic};
 
 use crate::engine::Engine;
 use crate::engine::storage::MAX_SCANNED_BYTES;
-use crate::events::records::parse_envelope;
+use crate::events::records::prune_entry;
+use crate::history::erased::ErasedMessages;
 use crate::history::{attachments, deletions, read_state, urgent_marks};
 use crate::ingest::topics;
 use crate::messages::composition_table;
@@ -65,7 +65,7 @@ impl Engine {
     }
 
     /// Returns the number of events or pages whose WAL fits the available space.
-    pub(super) fn compute_step_length(&self) -> Result<usize, Error> {
+    pub(crate) fn compute_step_length(&self) -> Result<usize, Error> {
         let available_size = self.reserve.measure_space(&self.connection)?.get_available_size();
         Ok((available_size / WAL_SIZE_PER_EVENT).clamp(MIN_STEP_LENGTH, MAX_STEP_LENGTH) as usize)
     }
@@ -187,6 +187,7 @@ fn delete_conversation(
     if next.is_none() {
         // Messages may have arrived since the first step.
         clear_local_state(transaction, topic)?;
+        ErasedMessages::new(*transaction.gate).delete_group_remainders(topic)?;
         deletions::record_deleted_group(transaction, topic)?;
         transaction.imports.forget_imports(topic, transaction.changes)?;
     }
@@ -219,21 +220,4 @@ fn expire_forwarded(
         transaction.imports.forget_imports(topic, transaction.changes)?;
     }
     Ok(waiters.last().map(|&(id, _)| DeletionCursor { last_held_id: Some(id), ..cursor }))
-}
-
-/// Returns `entry` with only its header, if it has content of `topic` from `first_class` on.
-pub(super) fn prune_entry(
-    entry: Entry,
-    topic: Topic,
-    first_class: Class,
-) -> Result<Option<Entry>, Error> {
-    if matches!(entry.change, Change::Expired | Change::Flagged) {
-        return Ok(None);
-    }
-    let envelope = parse_envelope(entry.id, entry.payload.clone())?;
-    let is_selected = envelope.topic() == topic
-        && envelope.header().class >= first_class
-        && !envelope.is_pruned();
-    let payload = entry.payload.slice(..envelope.header_bytes().len());
-    Ok(is_selected.then_some(Entry { payload, ..entry }))
 }

@@ -2,12 +2,10 @@
 
 mod admission;
 mod deletion;
-mod erasure;
 mod shrinking;
 mod usage;
 
 pub use deletion::DeletionCursor;
-pub(super) use erasure::ErasureStep;
 pub use usage::UsageScan;
 
 /// The payloads that one step of a scan of the feed reads.

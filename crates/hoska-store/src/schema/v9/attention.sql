@@ -12,5 +12,9 @@ CREATE TABLE sent_announcements (
     operations      BLOB NOT NULL  -- the ID of its send in each group
 ) STRICT;
 
--- The short IDs of messages that a sibling has read, and that this device has not applied.
-CREATE TABLE sibling_reads (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+-- What is known of messages that have not been applied.
+CREATE TABLE early_marks (
+    short_id BLOB NOT NULL,
+    mark     INTEGER NOT NULL,  -- EarlyMark
+    PRIMARY KEY (short_id, mark)
+) STRICT, WITHOUT ROWID;

@@ -14,12 +14,22 @@ CREATE TABLE corrections (
 ) STRICT;
 CREATE INDEX corrections_by_target ON corrections (target);
 
--- The targets of retractions, until any file of theirs is erased.
+-- The targets of retractions whose stored content may have to be erased or fetched again.
 CREATE TABLE pending_erasures (
     target BLOB NOT NULL,
     topic  BLOB NOT NULL,
     PRIMARY KEY (target, topic)
 ) STRICT, WITHOUT ROWID;
+
+-- The retracted messages, and their edits, of which only the header is stored.
+CREATE TABLE erased_messages (
+    id        BLOB PRIMARY KEY,
+    topic     BLOB NOT NULL,
+    target    BLOB NOT NULL,     -- the retracted message
+    has_reply INTEGER NOT NULL,  -- it is being fetched again for that reply
+    remainder BLOB NOT NULL      -- its body without the content
+) STRICT, WITHOUT ROWID;
+CREATE INDEX erased_messages_by_target ON erased_messages (target);
 
 -- A row has the filters of the feed entries above the previous row's last_sequence.
 CREATE TABLE search_blocks (

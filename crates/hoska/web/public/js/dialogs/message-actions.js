@@ -81,7 +81,8 @@ function confirmRetraction(store, message) {
   };
   const text =
     "Members see that you have retracted it, and no longer its text or file. " +
-    "Replies stay. Somebody may have read or copied it already.";
+    "Their devices erase it, but keep its text encrypted if it has a reply. " +
+    "Somebody may have read or copied it already.";
   openConfirmation(
     { title: "Retract this message?", text, submitLabel: "Retract", submit },
     createMessageLabel(message),
