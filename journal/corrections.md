@@ -17,6 +17,9 @@ A correction is an ordinary message, so the permits, chains, cutoffs and `after_
 Its target is no dependency: a joiner can never apply that, and retention can delete it. A table maps targets to corrections, and a read evaluates them.
 Nothing is overwritten, so the arrival order cannot matter.
 
+The last edit in display order won at first. An edit that a phone had queued in a dead zone then replaced a later one from the laptop. Clocks alone would let a fast one block all further edits,
+so a revision is the time of the draft, raised above the edits that the device has.
+
 ## An admin's authority
 
 "Is an admin now" would undo every retraction when its admin resigns. The rule instead asks for the role in the view of the retraction's key, which is the same on every device.

@@ -15,6 +15,7 @@ pub struct Candidate {
     pub target: EventId,
     pub user: UserId,
     pub is_retraction: bool,
+    pub revision: u64,
 }
 
 pub struct Corrections<'a> {
@@ -35,10 +36,23 @@ impl<'a> Corrections<'a> {
         correction: &Correction,
     ) -> Result<(), Error> {
         let (target, is_retraction) = (correction.target.0, correction.replacement.is_none());
+        let revision =
+            correction.replacement.as_ref().map_or(0, |it| it.revision.min(i64::MAX as u64));
         let (user, is_admin) = (author.user.0, author.role == Role::Admin);
         self.tables.execute(
-            "INSERT OR IGNORE INTO corrections VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            (sequence, id.0, topic.0, target, user, is_admin, is_retraction, epoch, counter),
+            "INSERT OR IGNORE INTO corrections VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            (
+                sequence,
+                id.0,
+                topic.0,
+                target,
+                user,
+                is_admin,
+                is_retraction,
+                revision,
+                epoch,
+                counter,
+            ),
         )?;
         self.queue_erasure(topic, correction.target)
     }
@@ -58,23 +72,23 @@ impl<'a> Corrections<'a> {
     }
 
     /// Lists the unmarked corrections of the message `id` or of a duplicate of it, by its `author` or
-    /// by an admin. The retractions come first, and each kind is in reverse display order.
+    /// by an admin. The retractions come first, then the edits by descending revision and display order.
     pub fn list_candidates(
         &self,
         topic: Topic,
         id: EventId,
         author: UserId,
     ) -> Result<Vec<Candidate>, Error> {
-        let query = "SELECT sequence, id, target, user, is_retraction FROM corrections
+        let query = "SELECT sequence, id, target, user, is_retraction, revision FROM corrections
             WHERE target IN (SELECT ?2 UNION SELECT other.id FROM draft_copies AS own
                              JOIN draft_copies AS other USING (draft) WHERE own.id = ?2)
             AND topic = ?1 AND (user = ?3 OR (is_admin AND is_retraction))
             AND id NOT IN (SELECT id FROM late_messages) AND id NOT IN hidden_duplicates
-            ORDER BY is_retraction DESC, epoch DESC, counter DESC, id DESC";
+            ORDER BY is_retraction DESC, revision DESC, epoch DESC, counter DESC, id DESC";
         Ok(self.tables.query_all(query, (topic.0, id.0, author.0), |row| {
-            let (sequence, id, target, user, is_retraction) = row.try_into()?;
+            let (sequence, id, target, user, is_retraction, revision) = row.try_into()?;
             let (id, target, user) = (EventId(id), EventId(target), UserId(user));
-            Ok(Candidate { sequence, id, target, user, is_retraction })
+            Ok(Candidate { sequence, id, target, user, is_retraction, revision })
         })?)
     }
 

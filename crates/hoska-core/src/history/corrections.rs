@@ -128,7 +128,7 @@ fn select_effect(
     let (topic, author) = (message.envelope.topic(), message.author.author.user);
     let corrections = Corrections::new(*transaction.gate);
     for candidate in corrections.list_candidates(topic, message.envelope.id(), author)? {
-        let Candidate { sequence, id, target, user, is_retraction } = candidate;
+        let Candidate { sequence, id, target, user, is_retraction, .. } = candidate;
         let effect = Effect { id, sequence, user, event: None, text: None };
         // The text that it has replaced must not return.
         let Some(event) = stored::find_message(transaction, topic, id)? else {

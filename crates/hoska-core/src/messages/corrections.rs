@@ -6,6 +6,7 @@ use hoska_group::{Content, Correction};
 use hoska_input::text::is_blank;
 use hoska_wire::{Class, EventId, Topic};
 
+use crate::history::correction_table::Corrections;
 use crate::history::stored::StoredMessage;
 use crate::history::{corrections, stored};
 use crate::messages::{drafts, sends};
@@ -30,8 +31,18 @@ pub fn edit_message(
     if matches!(target.body.content, Content::Text(_)) && is_blank(text) {
         return Err(Error::from_argument("text", "it is blank; retract the message instead"));
     }
+    // A queued edit can be sealed after a later one from a sibling, whose clock may also be ahead.
+    let known = Corrections::new(*transaction.gate).list_candidates(
+        topic,
+        id,
+        target.author.author.user,
+    )?;
+    let revision = known
+        .iter()
+        .map(|it| it.revision + 1)
+        .fold(transaction.environment.get_unix_seconds(), u64::max);
     let (secrets, rng) = (transaction.profile.get_secrets(), &mut transaction.environment.rng);
-    let edit = Correction::seal_edit(secrets, id, &target.key.content_key, text, rng);
+    let edit = Correction::seal_edit(secrets, id, &target.key.content_key, revision, text, rng);
     let edit = edit.ok_or_else(|| Error::from_argument("text", "it is too long"))?;
     send_correction(transaction, &target, text, edit)
 }

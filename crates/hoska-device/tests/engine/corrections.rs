@@ -1,8 +1,10 @@
 //! Edits and retractions: who can make and read them, and that arrival order has no effect.
 
-use hoska_device::Error;
+use std::time::{Duration, UNIX_EPOCH};
+
 use hoska_device::model::*;
 use hoska_device::sync::store::PeerStore;
+use hoska_device::{Environment, Error};
 use hoska_wire::Envelope;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -208,6 +210,32 @@ fn retraction_erases_the_file_from_the_store() {
     assert!(matches!(bao.read_attachment(group, id), Err(Error::NotFound { .. })));
     assert_eq!(bao.get_message(group, id).unwrap().attachment, None);
     assert!(has_chunk(&ana), "the send could never be saved without its chunks");
+}
+
+#[test]
+fn latest_edit_wins_in_any_sealing_order_and_despite_a_slow_clock() {
+    let ([mut phone, mut bao], group) = create_members(["ana", "bao"]);
+    let mut laptop = phone.link_sibling("laptop");
+    let id = send_urgent(&mut phone, group, "14");
+    for _ in 0..3 {
+        laptop.pull(&mut phone);
+        phone.pull(&mut laptop);
+    }
+    let clock = Box::new(|| UNIX_EPOCH + Duration::from_secs(3600));
+    let mut laptop = Peer::open_with_environment(
+        laptop.close(),
+        Environment { clock, ..build_environment("later") },
+    );
+    phone.edit_message(group, id, "15".into()).unwrap();
+    assert_eq!(phone.get_texts(group), ["14"], "the edit is queued");
+    laptop.edit_message(group, id, "41".into()).unwrap();
+    phone.pull(&mut laptop);
+    bao.pull(&mut phone);
+    assert_eq!(list_urgent_texts(&mut bao, group), ["41"]);
+
+    phone.edit_message(group, id, "42".into()).unwrap();
+    bao.pull(&mut phone);
+    assert_eq!(list_urgent_texts(&mut bao, group), ["42"]);
 }
 
 #[test]

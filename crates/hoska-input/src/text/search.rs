@@ -22,18 +22,13 @@ static FOLDED_CHARACTERS: LazyLock<Vec<Box<str>>> =
 pub struct SearchTerms(Vec<String>);
 
 impl SearchTerms {
-    /// Splits `query` at white space, and drops the punctuation around each word.
+    /// Splits `query` at white space and hyphens, and drops the punctuation around each word.
     pub fn parse(query: &str) -> Result<Self, Error> {
         if query.len() > MAX_QUERY_LENGTH {
             let reason = format!("length {} exceeds the limit of {MAX_QUERY_LENGTH}", query.len());
             return Err(Error::from_argument("text", reason));
         }
-        let is_punctuation = |character| is_trailing(character) || "?!؟".contains(character);
-        let trim_word = |word: &str| {
-            let trimmed = word.trim_start_matches(is_enclosing).trim_end_matches(is_punctuation);
-            if trimmed.is_empty() { word } else { trimmed }.to_owned()
-        };
-        let terms = Vec::from_iter(fold_text(query).split_whitespace().map(trim_word));
+        let terms = Vec::from_iter(fold_text(query).split_whitespace().flat_map(split_word));
         if terms.is_empty() {
             return Err(Error::from_argument("text", "it is blank; expected a word to search for"));
         }
@@ -81,6 +76,17 @@ impl SearchTerms {
             after: trailing_cut.map_or(after.into(), shorten_after),
         }
     }
+}
+
+/// Returns the parts of `word` without their punctuation, or `word` if it has nothing else.
+fn split_word(word: &str) -> Vec<String> {
+    let is_leading = |character| is_enclosing(character) || "#@¿¡".contains(character);
+    let is_punctuation = |character| is_trailing(character) || "?!؟؛".contains(character);
+    let parts = word
+        .split('-')
+        .map(|it| it.trim_start_matches(is_leading).trim_end_matches(is_punctuation));
+    let terms = Vec::from_iter(parts.filter(|it| !it.is_empty()).map(str::to_owned));
+    if terms.is_empty() { vec![word.to_owned()] } else { terms }
 }
 
 /// Returns `text` without the differences that [`fold_name`] ignores, and without those between
@@ -147,6 +153,8 @@ mod tests {
             ("বিদ্যুৎ", "বিদ্যুত্\u{200d} নেই"),
             ("学校", "在学校门口"),
             ("?", "Where?"),
+            ("الماء؛", "أين الماء"),
+            ("saint-louis #flood", "Flood in Saint Louis"),
         ] {
             assert!(is_found(query, text), "{query}");
         }

@@ -22,7 +22,7 @@ pub struct LogCommand {
     group: GroupArgument,
     /// The file to create, or `-` for standard output
     file: PathBuf,
-    /// [default: csv if the file's name ends with .csv, or else html]
+    /// [default: the file's extension, or html without one]
     #[arg(long, value_enum, ignore_case = true)]
     format: Option<FormatArgument>,
 }
@@ -35,11 +35,20 @@ enum FormatArgument {
 
 impl LogCommand {
     pub fn run(self, output: Output) -> Result<(), Error> {
+        let extension = self.file.extension().map(|it| it.to_string_lossy().to_lowercase());
+        let format = match (self.format, extension.as_deref()) {
+            (Some(FormatArgument::Csv), _) | (None, Some("csv")) => LogFormat::Csv,
+            (Some(FormatArgument::Html), _) | (None, None | Some("html" | "htm")) => {
+                LogFormat::Html
+            }
+            (None, Some(other)) => {
+                let reason = format!("its extension is {other}; expected html or csv, or --format");
+                return Err(hoska_device::Error::from_argument("FILE", reason).into());
+            }
+        };
         let destination = Destination::new(&self.file, false)?;
-        let has_csv_name = self.file.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
-        let is_csv = self.format.map_or(has_csv_name, |format| format == FormatArgument::Csv);
         let options = LogOptions {
-            format: if is_csv { LogFormat::Csv } else { LogFormat::Html },
+            format,
             utc_offset_minutes: TimeZone::system().to_offset(Timestamp::now()).seconds() / 60,
         };
         let (connection, group_id) = self.group.connect()?;

@@ -23,6 +23,7 @@ fn corrections_reach_the_search_and_the_log_of_another_device() {
     run_command(bob_directory, &["retract", group, &ids[1]]).expect_failure(4, "only an admin");
     run_command(alice_directory, &["edit", group, &ids[1], " "]).expect_failure(2, "blank");
     run_command(alice_directory, &["retract", group, &"0".repeat(64)]).expect_failure(3, "message");
+    run_command(bob_directory, &["log", group, "log.xlsx"]).expect_failure(2, "html or csv");
     run_command(bob_directory, &["search", " "]).expect_failure(2, "blank");
     run_command(alice_directory, &["retract", group, &ids[2], "--wait"]).expect_success();
     run_command(alice_directory, &["edit", group, &ids[1], "41 School Road"]).expect_success();

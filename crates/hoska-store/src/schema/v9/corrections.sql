@@ -9,6 +9,7 @@ CREATE TABLE corrections (
     user          BLOB NOT NULL,
     is_admin      INTEGER NOT NULL,  -- in the view of its key
     is_retraction INTEGER NOT NULL,
+    revision      INTEGER NOT NULL,  -- 0 for a retraction
     epoch         INTEGER NOT NULL,
     counter       INTEGER NOT NULL
 ) STRICT;
