@@ -35,6 +35,15 @@ impl Batch<'_> {
         self.request_for_caller(id, topic)
     }
 
+    /// Returns whether the event `id` is missing, and has been requested fewer than `max_count` times.
+    pub fn is_newly_requested(&self, id: EventId, max_count: u32) -> Result<bool, Error> {
+        let query = formatcp!(
+            "SELECT 1 FROM gate_conditions
+             WHERE id = ? AND facet = 0 AND state = {ROOT} AND request_count < ?"
+        );
+        self.has_row(query, (id.0, max_count))
+    }
+
     /// Reverses [`Self::shrink_entries`] for one event.
     pub fn restore_payload(&mut self, id: EventId, payload: &[u8]) -> Result<(), Error> {
         self.replace_payload(id, payload)?;

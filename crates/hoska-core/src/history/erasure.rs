@@ -23,6 +23,8 @@ use crate::transaction::Transaction;
 
 /// The retracted messages that share one search for replies.
 const MAX_READY_COUNT: usize = 4096;
+/// After this many requests, an erasure no longer waits for a chunk that was being downloaded.
+const MAX_REQUEST_COUNT: u32 = 16;
 
 /// One pass over the pending erasures. No index has the replies, because it would slow every
 /// catch-up, so the pass searches the feed after the oldest message that it could erase.
@@ -205,8 +207,15 @@ fn review_target(
     if chunk_ids.iter().chain(&edit_ids).chain([&target]).any(|id| unsaved_ids.contains(id)) {
         return Ok(Review::Waiting);
     }
-    if erase_chunks(transaction, &message, chunk_ids, max_chunk_count)? {
+    if erase_chunks(transaction, &message, &chunk_ids, max_chunk_count)? {
         return Ok(Review::ErasedChunks);
+    }
+    // Only the message names its chunks, so it stays until those in transit are erased.
+    for &id in &chunk_ids {
+        if transaction.gate.is_newly_requested(id, MAX_REQUEST_COUNT)? {
+            return Ok(Review::Waiting);
+        }
+        transaction.gate.cancel_request(id)?;
     }
     // An import may be the only copy, and a queued reply needs its parent like a sealed one.
     let drafts = transaction.operations.list_unsaved(topic, MAX_PAGE_LENGTH)?;
@@ -220,11 +229,11 @@ fn review_target(
 fn erase_chunks(
     transaction: &mut Transaction,
     message: &StoredMessage,
-    ids: BTreeSet<EventId>,
+    ids: &BTreeSet<EventId>,
     max_count: usize,
 ) -> Result<bool, Error> {
     let (topic, mut entries) = (message.envelope.topic(), Vec::new());
-    for id in ids {
+    for &id in ids {
         if entries.len() >= max_count {
             break;
         }

@@ -213,6 +213,25 @@ fn retraction_erases_the_file_from_the_store() {
 }
 
 #[test]
+fn chunk_that_is_in_transit_during_a_retraction_is_erased() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let file =
+        NewFile { name: "list".into(), media_type: "a/b".into(), bytes: vec![7; 20_000].into() };
+    ana.send_original_file(group, build_message("patients"), file).unwrap();
+    let chunk = ana.export().into_iter().find(|it| it.bytes().len() > 16_000).unwrap();
+    bao.deliver(withhold(ana.export(), chunk.id()).0);
+    let id = bao.get_messages(group)[0].event_id;
+    bao.read_attachment(group, id).unwrap();
+    ana.retract_message(group, id).unwrap();
+    bao.deliver(withhold(ana.export(), chunk.id()).0);
+    bao.finish_idle_work();
+
+    supply_requested_events(&mut bao, std::slice::from_ref(&chunk));
+    assert!(bao.list_missing_events(&mut Default::default(), 1).unwrap().is_empty());
+    assert!(!has_ciphertext(&bao, &chunk));
+}
+
+#[test]
 fn latest_edit_wins_in_any_sealing_order_and_despite_a_slow_clock() {
     let ([mut phone, mut bao], group) = create_members(["ana", "bao"]);
     let mut laptop = phone.link_sibling("laptop");
