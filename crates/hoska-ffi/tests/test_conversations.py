@@ -2,7 +2,7 @@
 
 import hoska
 
-from support import NetworkTestCase, create_group, wait_for_messages, wait_until
+from support import HoskaError, NetworkTestCase, create_group, wait_for_messages, wait_until
 
 
 class ConversationTest(NetworkTestCase):
@@ -11,7 +11,7 @@ class ConversationTest(NetworkTestCase):
         group_id = await create_group(amina, bao)
         await amina.send_message(group_id, hoska.NewMessage(text="14 School Road"))
         [message] = await wait_for_messages(bao, group_id, 1)
-        with self.assertRaises(hoska.HoskaError.NotPermitted):  # type: ignore[attr-defined]
+        with self.assertRaises(HoskaError.NotPermitted):
             await bao.edit_message(group_id, message.event_id, "x")
         await amina.edit_message(group_id, message.event_id, "41 School Road")
 
