@@ -54,6 +54,8 @@ impl Engine {
         self.tune_store(0)?;
         let max_count = self.compute_step_length()?.min(MAX_ERASURE_COUNT);
         let mut pass = std::mem::take(&mut self.idle_work.erasure_pass);
+        let directory = self.network.verify_directory().ok();
+        pass.set_retention(directory.and_then(|it| it.retention_seconds));
         let step = self.transact(|transaction| {
             transaction.priority = Priority::Deletion;
             let step = pass.run_step(transaction, max_count)?;

@@ -25,6 +25,8 @@ use crate::transaction::Transaction;
 const MAX_READY_COUNT: usize = 4096;
 /// After this many requests, an erasure no longer waits for a chunk that was being downloaded.
 const MAX_REQUEST_COUNT: u32 = 16;
+/// In a network with retention, an older message is only hidden. An earlier period may have been short.
+const MAX_AGE_SECONDS: u64 = 7 * 86_400;
 
 /// One pass over the pending erasures. No index has the replies, because it would slow every
 /// catch-up, so the pass searches the feed after the oldest message that it could erase.
@@ -37,6 +39,8 @@ pub struct ErasurePass {
     /// The feed entry up to which none of those has a further reply.
     searched_sequence: Option<Sequence>,
     is_searching: bool,
+    /// The network's retention period, if it has ever had one.
+    retention_seconds: Option<u32>,
 }
 
 /// What a step has done.
@@ -57,6 +61,10 @@ enum Review {
 }
 
 impl ErasurePass {
+    pub fn set_retention(&mut self, retention_seconds: Option<u32>) {
+        self.retention_seconds = retention_seconds;
+    }
+
     /// Examines up to `max_count` retractions, or erases as many events.
     pub fn run_step(
         &mut self,
@@ -68,7 +76,7 @@ impl ErasurePass {
         }
         let erasures = Corrections::new(*transaction.gate).list_erasures(self.cursor, max_count)?;
         for &(target, topic) in &erasures {
-            match review_target(transaction, topic, target, max_count)? {
+            match review_target(transaction, topic, target, max_count, self.retention_seconds)? {
                 Review::Done | Review::Waiting => {}
                 Review::ErasedChunks => return Ok(ErasureStep::Erased(BTreeSet::new())),
                 Review::Ready(message) => {
@@ -117,7 +125,9 @@ impl ErasurePass {
         {
             review_count += 1;
             // Any event may have arrived since the first review.
-            if let Review::Ready(message) = review_target(transaction, topic, target, 0)? {
+            if let Review::Ready(message) =
+                review_target(transaction, topic, target, 0, self.retention_seconds)?
+            {
                 sequences.extend(erase_message(transaction, *message, has_reply)?);
                 Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
             }
@@ -181,6 +191,7 @@ fn review_target(
     topic: Topic,
     target: EventId,
     max_chunk_count: usize,
+    retention_seconds: Option<u32>,
 ) -> Result<Review, Error> {
     let Some(message) = find_retracted_message(transaction, topic, target)? else {
         for id in ErasedMessages::new(*transaction.gate).list_erased_ids(target)? {
@@ -196,6 +207,13 @@ fn review_target(
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
     };
+    // Devices have the only copies of what relays have expired, and a thief could retract it all.
+    let age_seconds =
+        transaction.environment.get_unix_seconds().abs_diff(message.body.sent_at_seconds);
+    if retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2)) {
+        Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
+        return Ok(Review::Done);
+    }
     let mut chunk_ids = BTreeSet::new();
     if matches!(message.body.content, Content::Attachment(_)) {
         let manifests = attachments::list_manifests(transaction, topic, target)?;

@@ -5,7 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use hoska_device::model::*;
 use hoska_device::sync::store::PeerStore;
 use hoska_device::{Environment, Error};
-use hoska_wire::Envelope;
+use hoska_wire::signature::SigningKey;
+use hoska_wire::{Directory, Envelope, Network};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -229,6 +230,27 @@ fn chunk_that_is_in_transit_during_a_retraction_is_erased() {
     supply_requested_events(&mut bao, std::slice::from_ref(&chunk));
     assert!(bao.list_missing_events(&mut Default::default(), 1).unwrap().is_empty());
     assert!(!has_ciphertext(&bao, &chunk));
+}
+
+#[test]
+fn message_that_relays_may_expire_is_hidden_but_not_erased() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let id = ana.send_text(group, "old");
+    ana.retract_message(group, id).unwrap();
+    let message = withhold(ana.export(), id).1;
+    let directory = Directory { version: 9, retention_seconds: Some(1000), ..Directory::default() };
+    let directory = directory.sign(&SigningKey::from_seed(&[1; 32]));
+    bao.set_network(Network { directory, ..build_network() }).unwrap();
+    for (seconds, is_kept) in [(500, false), (501, true)] {
+        let clock = Box::new(move || UNIX_EPOCH + Duration::from_secs(seconds));
+        let environment = Environment { clock, ..build_environment("reader") };
+        let mut reader =
+            Peer::open_with_environment(bao.open_snapshot("copy").close(), environment);
+        reader.pull(&mut ana);
+        reader.finish_idle_work();
+        assert_eq!(reader.get_message(group, id).unwrap().text, None);
+        assert_eq!(has_ciphertext(&reader, &message), is_kept);
+    }
 }
 
 #[test]

@@ -85,6 +85,15 @@ testEachScreen("the urgent bar follows an edit, and an admin retracts", async (f
   assert.equal(await author.getByText("School Road").count(), 0);
 });
 
+testEachScreen("the buttons beside a long message are on the screen", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const text = "The road to the bridge is flooded. ".repeat(5).trim();
+  await amina.sendTexts(groupId, [text]);
+  const page = await openConversationPage(fixture, bao);
+  const button = findRow(page, text).getByRole("button", { name: "More" });
+  assert.ok(await button.evaluate((it) => it.getBoundingClientRect().right <= innerWidth));
+});
+
 testEachScreen("an offline edit is queued, and can be cancelled", async (fixture) => {
   const { amina, bao, groupId } = await fixture.startGroup();
   await amina.sendTexts(groupId, ["Noon"]);

@@ -81,7 +81,7 @@ function confirmRetraction(store, message) {
   };
   const text =
     "Members see that you have retracted it, and no longer its text or file. " +
-    "Their devices erase it, but keep its text encrypted if it has a reply. " +
+    "Their devices erase it, but may keep it encrypted if it is old or has a reply. " +
     "Somebody may have read or copied it already.";
   openConfirmation(
     { title: "Retract this message?", text, submitLabel: "Retract", submit },
