@@ -63,6 +63,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [idle-machine-timings.md](idle-machine-timings.md): Timings on idle machines
 - [independent-check.md](independent-check.md): An independent check of the promises
 - [independent-review.md](independent-review.md): Independent review
+- [independent-trial-of-deployment-and-phones.md](independent-trial-of-deployment-and-phones.md): An independent trial of deployment and phones
 - [independent-trial-of-leases-and-takeovers.md](independent-trial-of-leases-and-takeovers.md): An independent trial of leases and takeovers
 - [independent-trial-of-permits-and-quorums.md](independent-trial-of-permits-and-quorums.md): An independent trial of permits and quorums
 - [index-space.md](index-space.md): The space that the relay's index needs
