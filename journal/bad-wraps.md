@@ -48,7 +48,7 @@ precede `saved`, and not the seal.
 The writer recomputes 32 wraps per iteration, after that iteration's uploads have left, so a delivery waits about a millisecond at most. A row in `unaudited_keys`
 commits with the message and keeps the group's operations from being saved, also across a restart. Up to 32 devices, and without evidence from relays, the audit still precedes the seal.
 
-If it fails, the message has left. The sender rotates, so that no recipient of the secret repeats the repair, and queues a key share for every live device of
+If it fails, the message has left. With a new permit, which a [review](review-of-deployment-and-overload.md) has added, the sender rotates, so that no recipient of the secret repeats the repair, and queues a key share for every live device of
 the roster. The message is saved once those are. Later audits in that group precede the seal until the process ends. A bad key thus costs about 690 notices for each device that sealed under it before the rotation arrived.
 
 Three alternating runs on an idle machine with 32 cores, without LTO, seed 10302. The new build also has the [plain redo log](live-commits.md#a-plain-file) and the two experiments that were removed afterwards, of which the checkpoint can have shortened the p99.

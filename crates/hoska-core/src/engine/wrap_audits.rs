@@ -20,11 +20,13 @@ impl Engine {
             return Ok(());
         };
         self.transact(|transaction| {
-            if !is_correct {
+            if is_correct {
+                transaction.wrap_audits.finish_audit(topic, key_id)?;
+            } else {
                 tracing::warn!(%topic, %key_id, "a key has bad wraps, so its secret is sent to each device");
-                wrap_repair::repair_wraps(transaction, topic, key_id)?;
+                transaction.wrap_audits.queue_repair(topic, key_id);
+                transaction.work.add_group(topic);
             }
-            transaction.wrap_audits.finish_audit(topic, key_id)?;
             wrap_repair::start_next_audit(transaction)
         })
     }

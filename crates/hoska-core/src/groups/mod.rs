@@ -25,6 +25,6 @@ impl GroupCaches {
         self.states.clear();
         self.keys.clear();
         self.logs.clear();
-        self.audits.may_have_audits = true;
+        self.audits.requeue_audits();
     }
 }

@@ -18,20 +18,22 @@ const CACHED_KEY_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// The part of the audits that outlasts a transaction. Its verdicts survive a rollback.
 pub struct AuditState {
-    /// False only if `unaudited_keys` is empty.
+    /// False only if `unaudited_keys` has nothing but `bad_keys`.
     pub may_have_audits: bool,
     current: Option<(Topic, EventId, WrapAudit)>,
     passed_keys: LruCache<EventId, ()>,
     /// The groups in which a key has failed. Their audits precede the seal.
     distrusted_groups: BTreeSet<Topic>,
+    /// The keys that have failed and are not repaired yet. Their rows stay in `unaudited_keys`.
+    bad_keys: BTreeSet<(Topic, EventId)>,
 }
 
 impl Default for AuditState {
     fn default() -> Self {
         let mut passed_keys = LruCache::unbounded();
         passed_keys.resize(CACHED_KEY_COUNT);
-        let distrusted_groups = BTreeSet::new();
-        Self { may_have_audits: true, current: None, passed_keys, distrusted_groups }
+        let (distrusted_groups, bad_keys) = Default::default();
+        Self { may_have_audits: true, current: None, passed_keys, distrusted_groups, bad_keys }
     }
 }
 
@@ -39,6 +41,12 @@ impl AuditState {
     /// Returns whether [`Self::advance`] has an audit to work on.
     pub fn is_running(&self) -> bool {
         self.current.is_some()
+    }
+
+    /// Call it after a rollback, which can restore rows and discard the work of a repair.
+    pub fn requeue_audits(&mut self) {
+        self.may_have_audits = true;
+        self.bad_keys.clear();
     }
 
     /// Runs one step. After the last, returns the key and whether its wraps are correct.
@@ -90,8 +98,9 @@ impl<'a> WrapAudits<'a> {
     /// Returns a key whose audit is queued.
     pub fn find_queued_key(&mut self) -> Result<Option<(Topic, EventId)>, Error> {
         let query = "SELECT topic, key_id FROM unaudited_keys";
-        let key = (self.tables)
-            .query_optional(query, [], |row| Ok((Topic(row.get(0)?), EventId(row.get(1)?))))?;
+        let keys = (self.tables)
+            .query_all(query, [], |row| Ok((Topic(row.get(0)?), EventId(row.get(1)?))))?;
+        let key = keys.into_iter().find(|key| !self.state.bad_keys.contains(key));
         self.state.may_have_audits = key.is_some();
         Ok(key)
     }
@@ -100,9 +109,20 @@ impl<'a> WrapAudits<'a> {
         self.state.current = Some((topic, key_id, audit));
     }
 
-    pub fn finish_audit(&self, topic: Topic, key_id: EventId) -> Result<(), Error> {
+    /// Ends the audit of a key that has failed. Its group's messages wait for [`Self::finish_audit`].
+    pub fn queue_repair(&mut self, topic: Topic, key_id: EventId) {
+        self.state.bad_keys.insert((topic, key_id));
+    }
+
+    pub fn iter_bad_keys(&self) -> impl Iterator<Item = (Topic, EventId)> {
+        self.state.bad_keys.iter().copied()
+    }
+
+    pub fn finish_audit(&mut self, topic: Topic, key_id: EventId) -> Result<(), Error> {
         let delete = "DELETE FROM unaudited_keys WHERE topic = ? AND key_id = ?";
-        Ok(self.tables.execute(delete, (topic.0, key_id.0)).map(drop)?)
+        self.tables.execute(delete, (topic.0, key_id.0))?;
+        self.state.bad_keys.remove(&(topic, key_id));
+        Ok(())
     }
 }
 

@@ -20,6 +20,7 @@ use crate::tasks::{
     lookups, open_batches, queued_changes, queued_removals, reviews, unconfirmed_grants,
 };
 use crate::transaction::Transaction;
+use crate::work::wrap_repair;
 
 /// How often deferred work checks whether the expired events of its group have returned.
 const REFETCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -100,6 +101,7 @@ pub fn run_group_work_step(
     {
         key_requests::request_blocking_keys(transaction, topic)?;
     }
+    let awaits_repair = wrap_repair::repair_bad_keys(transaction, topic, timing)?;
     let keeps_work = match queue::seal_outbox(transaction, topic, timing)? {
         None => queued_changes::has_outbox_entries(transaction, topic)?,
         // An export's caller waits for reachable relays, and then repeats the step.
@@ -108,7 +110,7 @@ pub fn run_group_work_step(
         }
         Some(blocker) => key_shares::wait_for_exit(transaction, topic, &blocker)?,
     };
-    if !keeps_work {
+    if !keeps_work && !awaits_repair {
         transaction.work.remove_group(topic);
         reviews::resume_local_review(transaction, topic)?;
     }
@@ -129,6 +131,7 @@ pub fn load_due_group_work(transaction: &mut Transaction) -> Result<(), Error> {
     topics.extend(transaction.deferred_events.list_queued_topics()?);
     topics.extend(transaction.deferred_events.list_keyring_topics()?);
     topics.extend(transaction.operations.list_restored_topics()?);
+    topics.extend(transaction.wrap_audits.iter_bad_keys().map(|(topic, _)| topic));
     let live_topics = queued_removals::list_groups_with_removals(transaction)?;
     for row in transaction.groups.list_rows()? {
         if row.needs_rotation

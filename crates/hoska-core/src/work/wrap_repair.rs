@@ -1,12 +1,19 @@
 //! Runs the audits that follow a seal, and supplies a key whose wraps are bad to its whole roster.
 
+use std::time::Duration;
+
 use hoska_base::Error;
 use hoska_group::{AuthorError, Secret, seal_notice};
 use hoska_wire::{EventId, Topic};
 
 use crate::authoring::rotation;
 use crate::notices;
+use crate::permits::key_shares;
+use crate::permits::permit::{self, SealPermit, Subject, Timing};
 use crate::transaction::Transaction;
+
+/// How often a repair that is blocked tries again.
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub fn start_next_audit(transaction: &mut Transaction) -> Result<(), Error> {
     while let Some((topic, key_id)) = transaction.wrap_audits.find_queued_key()? {
@@ -25,13 +32,37 @@ pub fn start_next_audit(transaction: &mut Transaction) -> Result<(), Error> {
     Ok(())
 }
 
-/// Queues what correct wraps would have been, as uploads that the group's messages wait for. It needs
-/// no permit: the seal had one for this roster.
-pub fn repair_wraps(
+/// Repairs the keys of `topic` that have failed their audit, under the conditions for sealing a message.
+/// Returns true if the group stays work until its next sync.
+pub fn repair_bad_keys(
     transaction: &mut Transaction,
     topic: Topic,
+    timing: Timing,
+) -> Result<bool, Error> {
+    let keys = Vec::from_iter(transaction.wrap_audits.iter_bad_keys().filter(|it| it.0 == topic));
+    for (_, key_id) in keys {
+        // The user may have deleted the group.
+        if transaction.groups.find_group(topic)?.is_some() {
+            match permit::find_sealing_blocker(transaction, topic, Subject::Message, timing)? {
+                Ok(permit) => repair_wraps(transaction, &permit, key_id)?,
+                Err(blocker) => {
+                    transaction.work.limit_work_delay(REPAIR_POLL_INTERVAL);
+                    return key_shares::wait_for_exit(transaction, topic, &blocker);
+                }
+            }
+        }
+        transaction.wrap_audits.finish_audit(topic, key_id)?;
+    }
+    Ok(false)
+}
+
+/// Queues what correct wraps would have been, as uploads that the group's messages wait for.
+fn repair_wraps(
+    transaction: &mut Transaction,
+    permit: &SealPermit,
     key_id: EventId,
 ) -> Result<(), Error> {
+    let topic = permit.get_topic();
     // Otherwise each recipient of the secret would seal under the key, and repair it again.
     match rotation::rotate_key(transaction, topic, None) {
         Err(error) if error.is_refused_by_rules() => {}

@@ -165,3 +165,33 @@ fn message_that_is_sealed_for_an_export_avoids_a_bad_key() {
     bob.pull(&mut alice);
     assert_eq!(bob.get_texts(group), ["water"]);
 }
+
+#[test]
+fn repair_after_a_restart_waits_for_a_sync_and_omits_a_member_removed_meanwhile() {
+    let ([mut mallory, mut alice, mut bob], group) = create_large_group();
+    let (events, bad_key_id) = export_with_bad_key(&mut mallory, &mut bob);
+    alice.deliver(events.clone());
+    alice.finish_sync(group);
+    report_receipts(&mut alice, Class::Control, 1000, &[1, 2]);
+    let id = alice.queue_draft(group, build_message("water"));
+    let messages = list_upload_envelopes(&mut alice, Class::Message);
+    assert_eq!(messages[0].header().key_id(), Some(bad_key_id));
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+
+    alice = alice.restart("alice again");
+    alice.finish_work();
+    assert_eq!(list_upload_envelopes(&mut alice, Class::Control).len(), 0);
+    assert_eq!(get_state(&mut alice, id), OperationState::Sealed);
+
+    let bob_id = bob.get_user_id();
+    mallory.remove_member(group, bob_id, None).unwrap();
+    mallory.finish_sync(group);
+    alice.pull(&mut mallory);
+    alice.finish_sync(group);
+    let repairs = list_upload_envelopes(&mut alice, Class::Control);
+    assert!(repairs.len() > OTHER_MEMBER_COUNT, "expected a share per remaining device");
+    report_receipts(&mut alice, Class::Control, 1000, &[1, 2]);
+    assert_eq!(get_state(&mut alice, id), OperationState::Saved);
+    bob.deliver([events, messages, repairs].concat());
+    assert_eq!(bob.get_texts(group), [""; 0]);
+}
