@@ -8,11 +8,12 @@ The restructuring of `hoska-core`, WebSockets, Web Push, Windows, the search ind
 | Finding | Status |
 |---|---|
 | **The repair of a bad key shared its secret without a permit.** A sender restarts between its seal and its audit, and a member without a wrap is removed meanwhile. The sender rotated and shared before any sync. A correct wrap would have given that member the same, but a binding removal must apply to every key share. | Fixed. The repair is the group's work, and needs the permit of a message. `repair_after_a_restart_waits_for_a_sync_and_omits_a_member_removed_meanwhile` queued 73 uploads before. A sender that never gets a permit again leaves its message `sealed`. |
-| **An enrollment link could off-board anybody.** Every holder of a link can sign its directory, with any user's tag. The joiner signed that directory itself, took it for the operator's, and kept the tag. As an admin it would then remove that user. | ENROLL1 |
-| Whoever has seen a code for a second device could report its issuer's credential as an off-boarded user's, with an applicant's chain. | ENROLL2 |
-| The threat model advised retracting instead of editing, but devices keep the text of both. Only a file's chunks are erased. | MSG1 |
-| A chunk that is requested before a retraction and arrives after it is never erased. | MSG2 |
-| `.ci/run` passed if a background stage died before writing its result, as on a full disk. | CI |
+| **An enrollment link could off-board anybody.** Every holder of a link can sign its directory, with any user's tag. The joiner signed that directory itself, took it for the operator's, and kept the tag. As an admin it would then remove that user. | Fixed in `03afe0f1`. A device copies only the relays of a link, and needs the operator's signature for a tag. |
+| Whoever has seen a code for a second device could report its issuer's credential as an off-boarded user's, with an applicant's chain. | Fixed in `03afe0f1` |
+| The threat model advised retracting instead of editing, but devices keep the text of both. Only a file's chunks are erased. | Reported. The author's fix [erases the text](corrections.md#erasure) too. |
+| A chunk that is requested before a retraction and arrives after it is never erased. | Reported. The author's fix waits for those chunks. |
+| **An erasure ignored retention.** A stolen admin device retracts messages that relays have deleted, and every device erases the only copies. Its revocation then cannot restore them. On `98c0eaaa` this concerns files, and in the first version of the erasure of text, all messages. | Reported. With a retention period, the author's fix erases only messages younger than half of it, and than a week. One is still lost if relays delete it before its retraction stops counting. |
+| `.ci/run` passed if a background stage died before writing its result, as on a full disk. | Fixed in `946702b2`, which counts the stages |
 
 ## No finding
 
@@ -32,10 +33,10 @@ The restructuring of `hoska-core`, WebSockets, Web Push, Windows, the search ind
 
 | Change | Verdict |
 |---|---|
-| The third exemption for restorations | Accepted: its walk is the protocol's. It is still wider in one respect. `can_restore_user` takes every grant of the user, and a gap only those that should stand. |
-| The model's `CutoffTime` | Accepted. A provisional cutoff without a time would borrow the next one's, but no device writes one. |
+| The third exemption for restorations | Accepted: its walk is the protocol's. It took every grant of the user, and a gap only those that should stand. `946702b2` takes the others only if none stands. |
+| The model's `CutoffTime` | Accepted. A provisional cutoff without a time borrowed the next one's, which `946702b2` corrects. |
 | `short_connections_never_expire_orphans` is deleted | Accepted, and slightly weaker. The remaining test covers the counting of short connections, but not through to an expiry. |
-| `.ci/run` | No check was dropped. The web tests and `check/` now run the release build, without debug assertions. The disk tests now also need `/dev/net/tun`, and say when they are skipped. |
+| `.ci/run` | No check was dropped. The web tests now run the release build, without debug assertions. So did `check/`, and the disk tests needed `/dev/net/tun`, both until `946702b2`. |
 | A 401 in `check/client.py` | Accepted. One from a running process is always a violation. |
 | The keys after a rename, in `rotation.rs` | Accepted. It follows an intended change, and gains an assertion. |
 | Renamed tests of layers and directory formats, parallel seeds, the redo log's name, store version 9, moved helpers | As strict as before |
@@ -44,4 +45,4 @@ The restructuring of `hoska-core`, WebSockets, Web Push, Windows, the search ind
 ## The architecture page
 
 Every path in "One message" exists. The table did not show what seals a draft, which is in `work/` and `membership/queue.rs`, and said that two receipts suffice for `saved`.
-Its rule for a new kind of message leads to the right files for an edit, but not to the fact that an edit is applied at each read. All three are corrected, and `lib.rs` now lists `search`.
+Its rule for a new kind of message leads to the right files for an edit, but not to the fact that an edit is applied at each read. All three are corrected.
