@@ -16,6 +16,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [accepted-limits.md](accepted-limits.md): Five limits that stay in the threat model
 - [addition-during-a-total-outage.md](addition-during-a-total-outage.md): Does a user who is added during a total outage miss keys?
 - [address-families.md](address-families.md): IPv4 and IPv6
+- [admission-under-overload.md](admission-under-overload.md): Requests wait at the edge, and devices add no load
 - [author-proofs.md](author-proofs.md): Author proofs on key and membership events
 - [background-shares.md](background-shares.md): Shares of the link and the writer for orphans
 - [backups.md](backups.md): Encrypted backups
