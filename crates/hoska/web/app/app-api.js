@@ -1,6 +1,6 @@
 /** @file The routes of `crates/hoska-browser/src/host.rs`. */
 
-import { ApiError, sendRequest } from "../public/js/api.js";
+import { ApiError, hasErrorCode, sendRequest } from "../public/js/api.js";
 
 /** @import {Fetch} from "../public/js/api.js" */
 
@@ -14,7 +14,14 @@ export class AppApi {
 
   /** @returns {Promise<boolean>} */
   async hasDevice() {
-    return (await (await this.#request("GET", "device")).json()).exists;
+    for (;;) {
+      try {
+        return (await (await this.#request("GET", "device")).json()).exists;
+      } catch (error) {
+        // The device has moved to another tab, and the next request waits for that.
+        if (!hasErrorCode(error, "unreachable")) throw error;
+      }
+    }
   }
 
   /**
