@@ -21,6 +21,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [background-shares.md](background-shares.md): Shares of the link and the writer for orphans
 - [backups.md](backups.md): Encrypted backups
 - [bad-wraps.md](bad-wraps.md): Bad wraps
+- [browser-app.md](browser-app.md): The device in a browser
 - [baseline.md](baseline.md): The baseline, and the first figure for every target
 - [batched-sends.md](batched-sends.md): The limit of fan-out, and io_uring
 - [binding-exclusions.md](binding-exclusions.md): When a removal, revocation or reset is binding

@@ -64,6 +64,12 @@ struct RunningDevice {
 #[derive(Deserialize)]
 #[serde(tag = "mode", rename_all = "snake_case")]
 enum SetupRequest {
+    RecoveryWithLink {
+        link: String,
+        name: String,
+        recovery_key: String,
+        previous_contact: Option<String>,
+    },
     Enrollment {
         link: String,
         name: Option<String>,
@@ -258,6 +264,10 @@ async fn stage_device(
         }
         SetupRequest::NewUser { network, name } => {
             SetupMode::NewUser { network: parse_network(&network)?, name: check_name(name)? }
+        }
+        SetupRequest::RecoveryWithLink { link, name, recovery_key, previous_contact } => {
+            let name = check_name(name)?;
+            SetupMode::RecoveryWithLink { link, name, recovery_key, previous_contact }
         }
         SetupRequest::Link { network } => {
             SetupMode::Link { network: parse_network(&network)?, user_id: None }

@@ -10,16 +10,20 @@ const MAX_NETWORK_FILE_SIZE = 3 << 20;
 /** @param {string} label */
 export function createFileField(label) {
   const input = createElement("input", { type: "file", required: true });
-  return { element: createField(label, input), getFile: () => input.files?.[0] ?? new Blob() };
+  return {
+    input,
+    element: createField(label, input),
+    getFile: () => input.files?.[0] ?? new Blob(),
+  };
 }
 
 export function createNetworkField() {
-  const { element, getFile } = createFileField("Network file, from your operator");
+  const { input, element, getFile } = createFileField("Network file, from your operator");
   const readText = () => {
     if (getFile().size <= MAX_NETWORK_FILE_SIZE) return getFile().text();
     throw new ApiError("invalid_argument", "This file is too large to be a network file.");
   };
-  return { element, readText };
+  return { input, element, readText };
 }
 
 /** @param {boolean} required */

@@ -35,9 +35,10 @@ export function holdLock(name, options = {}) {
 }
 
 /**
- * Resolves once nothing holds the lock.
- * @param {string} name
+ * Resolves once the holder of an address has ended. The request is shared, because a frozen tab keeps
+ * a lock that it is granted, and would block the other tabs that wait.
+ * @param {string} address
  */
-export async function waitForRelease(name) {
-  await navigator.locks.request(name, () => {});
+export async function waitForRelease(address) {
+  await navigator.locks.request(address, { mode: "shared" }, () => {});
 }

@@ -33,7 +33,7 @@ export async function runSetup(api, deviceApi, link) {
     ["Join with a link", () => openEnrollmentDialog(api, deviceApi, link)],
     ["New user with a network file", openNewUserDialog],
     ["Link to my other device", openLinkDialog],
-    ["Recover with my recovery key", openRecoveryDialog],
+    ["Recover with my recovery key", () => openRecoveryDialog(api, deviceApi, link)],
     ["Restore a backup", openRestoreDialog],
   ];
   const buttons = choices.map(([label, open]) => createButton(label, () => void open(api)));
@@ -72,6 +72,21 @@ async function createDevice(api, fields) {
   ).setAttribute("closedby", "none");
 }
 
+/**
+ * @param {Api} deviceApi
+ * @param {string} link
+ */
+function createLinkField(deviceApi, link) {
+  const properties = { className: "code-input", required: true, placeholder: `${LINK_PREFIX}…` };
+  const input = createElement("textarea", { ...properties, value: link });
+  const scanButton = createScanButton(deviceApi, LINK_PREFIX, (text) => {
+    input.value = text;
+    dispatchInput(input);
+  });
+  const field = createField("Enrollment link, from your coordinator", input);
+  return { input, elements: [field, createBox("actions is-leading", scanButton)] };
+}
+
 function createNameInput() {
   return createElement("input", { required: true, autocomplete: "name" });
 }
@@ -82,18 +97,12 @@ function createNameInput() {
  * @param {string} link
  */
 function openEnrollmentDialog(api, deviceApi, link) {
-  const properties = { className: "code-input", required: true, placeholder: `${LINK_PREFIX}…` };
-  const input = createElement("textarea", { ...properties, value: link });
-  const scanButton = createScanButton(deviceApi, LINK_PREFIX, (text) => {
-    input.value = text;
-    dispatchInput(input);
-  });
+  const { input, elements } = createLinkField(deviceApi, link);
   const submit = async () =>
     confirmEnrollment(api, input.value, await api.previewLink(input.value));
   return openFormDialog(
     { title: "Join with a link", submitLabel: "Continue", submit },
-    createField("Paste the link", input),
-    createBox("actions is-leading", scanButton),
+    ...elements,
   );
 }
 
@@ -139,23 +148,36 @@ function openLinkDialog(api) {
   );
 }
 
-/** @param {AppApi} api */
-function openRecoveryDialog(api) {
+/**
+ * @param {AppApi} api
+ * @param {Api} deviceApi
+ * @param {string} link
+ */
+function openRecoveryDialog(api, deviceApi, link) {
   const [network, name, key] = [createNetworkField(), createNameInput(), createSecretInput(true)];
+  const { input, elements } = createLinkField(deviceApi, link);
+  input.required = network.input.required = false;
   const contact = createElement("textarea", { className: "code-input" });
-  const submit = async () =>
-    createDevice(api, {
-      mode: "recovery",
-      network: await network.readText(),
+  const submit = async () => {
+    const source = network.input.files?.length
+      ? { mode: "recovery", network: await network.readText() }
+      : { mode: "recovery_with_link", link: input.value };
+    const previous_contact = contact.value.trim() || undefined;
+    await createDevice(api, {
+      ...source,
       name: name.value,
       recovery_key: key.value,
-      previous_contact: contact.value.trim() || undefined,
+      previous_contact,
     });
+  };
+  const text =
+    "It needs an enrollment link or a network file. Afterwards, revoke the lost devices under Account.";
   return openFormDialog(
     { title: "Recover", submitLabel: "Recover", submit },
-    createElement("p", {}, "Afterwards, revoke the lost devices under Account."),
+    createElement("p", {}, text),
     createField("Your name", name),
     createField("Recovery key", key),
+    ...elements,
     network.element,
     createField("Your newest contact, if somebody has it (optional)", contact),
   );

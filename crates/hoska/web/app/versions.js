@@ -1,6 +1,6 @@
 /** @file Installs the app's files, and ensures that all running tabs have one version. */
 
-import { VERSION_LOCK_PREFIX, holdLock, waitForRelease } from "./protocol.js";
+import { VERSION_LOCK_PREFIX, holdLock } from "./protocol.js";
 import { getScriptUrl } from "./script-urls.js";
 
 export const VERSION = import.meta.url.split("/").at(-2) ?? "";
@@ -31,7 +31,7 @@ export function claimVersion(onWait) {
     for (const { name = "" } of held) {
       if (!name.startsWith(VERSION_LOCK_PREFIX) || name === ownName) continue;
       onWait();
-      await waitForRelease(name);
+      await navigator.locks.request(name, () => {});
     }
     await holdLock(ownName, { mode: "shared" });
   });

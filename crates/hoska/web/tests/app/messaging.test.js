@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import {
   chooseFile,
   clickButton,
+  findComposerInput,
   findRow,
   listTexts,
   openConversation,
@@ -86,14 +87,19 @@ testApp(
   async (fixture) => {
     const { phone, laptop, groupId } = await fixture.startGroup();
     const secondTab = await phone.openTab(`#${groupId}`);
-    const session = await phone.page.context().newCDPSession(phone.page);
-    await session.send("Page.setWebLifecycleState", { state: "frozen" });
+    await findComposerInput(secondTab).waitFor();
+    await phone.page.evaluate(() =>
+      document.addEventListener("freeze", () => (localStorage.isFrozen = true)),
+    );
+    await phone.setLifecycleState("frozen");
+    await waitUntil("the tab is frozen", () => secondTab.evaluate(() => localStorage.isFrozen));
     await sendText(secondTab, "one");
-    await waitForTexts(laptop, groupId, ["one"]);
-    await session.send("Page.setWebLifecycleState", { state: "active" });
+    await laptop.sendTexts(groupId, ["reply"]);
+    await findRow(secondTab, "reply").waitFor();
+    await phone.setLifecycleState("active");
     await secondTab.close();
     await phone.sendTexts(groupId, ["two"]);
-    await waitForTexts(laptop, groupId, ["one", "two"]);
+    await waitForTexts(laptop, groupId, ["one", "reply", "two"]);
   },
   { skip: IS_FIREFOX && "Firefox does not freeze tabs" },
 );

@@ -146,6 +146,29 @@ testApp("a phone links another by its QR code, and a third recovers", async (fix
   assert.deepEqual(authors, [user_id, user_id]);
 });
 
+testApp("a volunteer without a network file recovers with a link", async (fixture) => {
+  const [phone, lost, laptop] = await Promise.all([
+    fixture.startPhone(null),
+    fixture.network.startDevice("Amina"),
+    fixture.network.startDevice("Bao"),
+  ]);
+  const groupId = await laptop.createGroup("Water", [lost]);
+  const { user_id } = await lost.getIdentity();
+  await lost.stop();
+  const settings = { label: "North", group_ids: [groupId], approves_automatically: true };
+  const { link } = await laptop.call("POST", "enrollment/links", settings);
+  const fields = {
+    "Your name": "Amina",
+    "Recovery key": lost.recoveryKey,
+    "Enrollment link": link,
+  };
+  await phone.submitSetup("Recover with my recovery key", fields);
+  await openConversation(phone.page, "Water");
+  await sendText(phone.page, "recovered");
+  await waitForTexts(laptop, groupId, ["recovered"]);
+  assert.equal((await laptop.listMessages(groupId))[0].author_user_id, user_id);
+});
+
 testApp("a backup restores in another browser and on the command line", async (fixture) => {
   const [{ phone, laptop, groupId }, successor] = await Promise.all([
     fixture.startGroup(),

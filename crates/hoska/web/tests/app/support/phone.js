@@ -102,6 +102,18 @@ export class Phone extends Device {
   }
 
   /**
+   * Only Chromium supports it. Playwright keeps every page visible, which would prevent a freeze, and
+   * only its own session can undo that.
+   * @param {"frozen" | "active"} state
+   */
+  async setLifecycleState(state) {
+    const page = /** @type {any} */ (this.page);
+    const session = page._connection.toImpl(page).delegate._mainFrameSession._client;
+    await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
+    await session.send("Page.setWebLifecycleState", { state });
+  }
+
+  /**
    * Signals every process of the browser, which Playwright starts as a process group.
    * @param {NodeJS.Signals} signal
    */
