@@ -98,7 +98,7 @@ testApp(
     await findRow(secondTab, "reply").waitFor();
     await phone.setLifecycleState("active");
     await secondTab.close();
-    await phone.sendTexts(groupId, ["two"]);
+    await sendText(phone.page, "two");
     await waitForTexts(laptop, groupId, ["one", "reply", "two"]);
   },
   { skip: IS_FIREFOX && "Firefox does not freeze tabs" },

@@ -109,7 +109,7 @@ export class Phone extends Device {
   async setLifecycleState(state) {
     const page = /** @type {any} */ (this.page);
     const session = page._connection.toImpl(page).delegate._mainFrameSession._client;
-    await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
+    await session.send("Emulation.setFocusEmulationEnabled", { enabled: state === "active" });
     await session.send("Page.setWebLifecycleState", { state });
   }
 
