@@ -30,10 +30,10 @@ So no erasure is final. Relays keep their copies, and a device fetches what it h
 
 ## Erasure
 
-A retraction hides its target at once. An idle device then prunes the message, its edits and the chunks of its file to their headers, as `hoska delete` does, so the sync digests do not change.
+A retraction hides its target at once. An admin's does no more, because erasing on an authority that turned out void lost another user's message. After the author's, an idle device prunes the message, its edits and the chunks of its file to their headers, as `hoska delete` does, so the sync digests do not change.
 It waits until relays have them. A small remainder keeps the author, time and position in the chain, for cutoffs and the display order.
 
-In a network with retention, devices have the only copies of old messages, which a stolen admin's phone could retract all at once. There a device erases only what is younger than 7 days and than half of the period.
+In a network with retention, devices have the only copies of old messages, which a stolen phone could retract. There a device erases only what is younger than 7 days and than half of the period.
 
 A message with a reply keeps its own ciphertext. Relays and devices take no reply without its parent, so after the loss of all relays nobody could upload that reply again.
 If a reply arrives after the erasure, devices fetch its parent again, and a device refuses a new reply to what it has erased.

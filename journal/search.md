@@ -23,6 +23,20 @@ An idle device extends the index by one block at a time. The newest 8,192 or mor
 A search runs on the writer in steps of bounded size, between which deliveries continue. A page ends after 900 ms with a cursor, and `is_complete` is then false.
 It is also false while events are held or damaged.
 
+## Measurements
+
+1,000,000 generated messages of 4 to 20 words (60% Latin, 20% each Arabic and Bengali) in 20 groups. A release build without LTO, through HTTP, on 32 shared cores at a load average of 120 to 140.
+This was before digits counted by themselves. Each query ran 5 times.
+
+| | Result |
+|---|---|
+| The parallel scan, for a word with one hit | 5.4 s, in 6 pages |
+| The index, for a word with one hit or none, in each script | 89 to 117 ms |
+| A term of one letter that no message has | 4.7 to 5.4 s |
+| Building the index | 5.1 s of CPU, and 40 MB in a store of 550 MiB |
+| A send during continuous searches: median, maximum of 200 | 8.8 ms, 22 ms (idle: 5.9 ms, 81 ms) |
+| `hoska import` of the messages, user CPU seconds, alternately at a load of about 100 | Before: 33.6, 32.9, 33.8. After: 32.1, 33.2, 35.1. |
+
 ## What the files reveal
 
 The filters are in `device.db`, and are not keyed, because the same file has the group keys. Whoever reads that file can decrypt the messages anyway.

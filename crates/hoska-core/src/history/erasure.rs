@@ -1,4 +1,4 @@
-//! Erases what retractions hide, in bounded steps. See `journal/corrections.md`.
+//! Erases what authors retract, in bounded steps. See `journal/corrections.md`.
 //!
 //! Erasing prunes an event, as a deletion does. A message is pruned only if relays have it and no
 //! reply depends on it, and is fetched again if a reply arrives or its retraction stops counting.
@@ -207,10 +207,16 @@ fn review_target(
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
     };
+    // An admin's authority can turn out void, so its retraction only hides.
+    let author = message.author.author.user;
+    let candidates = Corrections::new(*transaction.gate).list_candidates(topic, target, author)?;
+    let is_by_author = candidates.iter().any(|it| it.is_retraction && it.user == author);
     // Devices have the only copies of what relays have expired, and a thief could retract it all.
     let age_seconds =
         transaction.environment.get_unix_seconds().abs_diff(message.body.sent_at_seconds);
-    if retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2)) {
+    if !is_by_author
+        || retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2))
+    {
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
     }

@@ -147,26 +147,27 @@ fn corrections_after_a_removal_do_not_count_in_either_order() {
     ana.set_role(group, bao.get_user_id(), Role::Admin).unwrap();
     let alarm_id = send_urgent(&mut ana, group, "evacuate");
     bao.pull(&mut ana);
-    let own_id = bao.send_text(group, "on duty");
+    let [own_id, erased_id] = ["on duty", "at the dam"].map(|text| bao.send_text(group, text));
     ana.pull(&mut bao);
     ana.remove(group, &mut bao);
     ana.finish_sync(group);
-    bao.retract_message(group, alarm_id).unwrap();
+    [alarm_id, erased_id].into_iter().for_each(|id| _ = bao.retract_message(group, id).unwrap());
     bao.edit_message(group, own_id, "forged".into()).unwrap();
 
     cleo.pull(&mut bao);
     cleo.finish_idle_work();
     assert_eq!(cleo.get_texts(group), ["forged"]);
     let events = ana.export();
-    let (others, alarm) = withhold(events.clone(), alarm_id);
-    assert!(!has_ciphertext(&cleo, &alarm));
+    let (others, erased) = withhold(events.clone(), erased_id);
+    assert!(!has_ciphertext(&cleo, &erased));
+    assert!(has_ciphertext(&cleo, &withhold(events.clone(), alarm_id).1), "an admin only hides");
     cleo.deliver(others);
     cleo.finish_idle_work();
     supply_requested_events(&mut cleo, &events);
     ana.pull(&mut bao);
     assert_eq!(list_urgent_texts(&mut cleo, group), ["evacuate"]);
     for peer in [&mut ana, &mut cleo] {
-        assert_eq!(peer.get_texts(group), ["evacuate", "on duty"]);
+        assert_eq!(peer.get_texts(group), ["evacuate", "on duty", "at the dam"]);
         assert_eq!((peer.search("duty").len(), peer.search("forged").len()), (1, 0));
     }
 }
