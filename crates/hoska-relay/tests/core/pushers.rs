@@ -161,3 +161,27 @@ fn announced_message_that_no_replica_resends_is_found_by_a_comparison() {
     cluster.wait_for_event(follower, &message);
     assert_eq!(cluster.devices[follower].delivered, []);
 }
+
+#[test]
+fn messages_that_members_upload_to_a_returned_zone_are_not_delivered_again() {
+    let mut fixture = Fixture::new();
+    let (edge, messages) = (fixture.edge, fixture.group.create_messages(20));
+    let zone = (0..ZONE_COUNT)
+        .find(|zone| [edge, fixture.publishing_edge].iter().all(|it| it % ZONE_COUNT != *zone));
+    let relays = Vec::from_iter((0..9).filter(|index| Some(index % ZONE_COUNT) == zone));
+    fixture.cluster.isolate_relays(&relays);
+    fixture.cluster.run_seconds(3);
+    fixture.measure_delay(&messages);
+    // The edge forgets the IDs.
+    fixture.cluster.run_seconds(30);
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.is_backlog_paused = true);
+    fixture.cluster.cuts.clear();
+    fixture.cluster.run_seconds(3);
+    for message in messages.chunks(1) {
+        assert_eq!(fixture.cluster.save_events(edge, message).len(), ZONE_COUNT);
+    }
+    fixture.cluster.run_seconds(2);
+    assert_eq!(list_ids(&fixture.cluster.devices[fixture.subscriber].delivered), []);
+    let messages = fixture.group.create_messages(5);
+    assert_eq!(fixture.measure_delay(&messages), NORMAL_DELAY);
+}

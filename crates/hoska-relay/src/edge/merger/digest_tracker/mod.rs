@@ -74,6 +74,12 @@ struct Account {
 }
 
 impl Account {
+    /// Returns the number of the replica's events, as if it had named exactly those that were passed on.
+    fn count_events(&self) -> Option<u64> {
+        let count = self.digest?.count.saturating_add(self.lag.len() as u64);
+        Some(count.saturating_sub(self.lead.len() as u64))
+    }
+
     fn get_digest_delta(&self, stream: Digest) -> Option<Digest> {
         let mut digest_delta = self.digest?;
         digest_delta += self.lag.keys().copied().sum::<Digest>();
@@ -159,7 +165,8 @@ impl DigestTracker {
     }
 
     /// Records that `replica` has pushed or announced an event. Unless the edge has passed that on,
-    /// `is_awaited` tells whether it expects to do so soon. Returns true in that case.
+    /// `is_awaited` tells whether it expects to do so soon. Returns true in that case, unless the
+    /// replica [is catching up](Self::is_behind).
     pub fn record_stored(
         &mut self,
         replica: Peer,
@@ -167,6 +174,7 @@ impl DigestTracker {
         is_awaited: impl FnOnce() -> bool,
         now: Time,
     ) -> bool {
+        let is_behind = self.is_behind(replica);
         let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) else {
             return false;
         };
@@ -174,7 +182,7 @@ impl DigestTracker {
         if account.lag.remove(&id).is_some() {
             return false;
         }
-        let is_awaited = is_awaited();
+        let is_awaited = !is_behind && is_awaited();
         self.oldest_entry_time.get_or_insert(now);
         if !is_awaited || account.lead.insert(id, now).is_some() {
             (self.changed_at, self.is_in_agreement) = (now, false);
@@ -302,6 +310,16 @@ impl DigestTracker {
             self.accounts.iter_mut().for_each(|it| (it.lag, it.lead) = Default::default());
         }
         self.oldest_entry_time.is_some_and(|time| now >= time + LAG_TIMEOUT)
+    }
+
+    /// Returns true if two other replicas store more events than `replica`. What only that one names
+    /// is then probably history, which the edge no longer remembers and would deliver to everybody
+    /// again. One of the others is honest, and names a new event once it has that.
+    fn is_behind(&self, replica: Peer) -> bool {
+        let account = self.accounts.iter().find(|it| it.replica == replica);
+        let event_count = account.and_then(Account::count_events);
+        let others = self.accounts.iter().filter(|it| it.is_reachable);
+        others.filter(|it| it.count_events() > event_count).count() >= 2
     }
 
     fn is_only_report(&self, digest_delta: Option<Digest>) -> bool {
