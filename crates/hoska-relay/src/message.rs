@@ -254,6 +254,8 @@ pub(crate) enum ReplicaInput {
         envelopes: Vec<Bytes>,
         has_fallback_replica: bool,
         is_repair: bool,
+        /// This relay is not caught up in the topic's partition.
+        is_behind: bool,
     },
     Replication(Peer, ReplicationFrame),
     /// Asks for [`RouterInput::Digests`].

@@ -76,6 +76,7 @@ impl Replica {
         encodings: &[Bytes],
         has_fallback_replica: bool,
         is_repair: bool,
+        is_behind: bool,
         now: Time,
     ) {
         let cost = get_publish_cost(encodings);
@@ -87,11 +88,18 @@ impl Replica {
         let partitions = self.active_fallback_replicas.get(&self.context.id);
         let is_active_fallback_replica =
             partitions.is_some_and(|set| set.contains(get_partition(&topic)));
+        // Members upload what the scan has yet to copy. Like the scan's events, those messages may be
+        // too old for edges to discard as duplicates.
+        let precedes_scan = is_repair
+            && is_behind
+            && self.topology.is_primary(&self.context.id, get_partition(&topic))
+            && !self.list_linked_primaries(&topic).is_empty();
         self.ingest.ready.push_back(Publish {
             // The edge may have named another topic than that of the events.
             request: PeerRequest { topic, ..request },
             ids: Receipt::list_covered_ids(&envelopes),
-            is_backfill: is_active_fallback_replica && envelopes.len() >= MIN_BACKFILL_COUNT,
+            is_backfill: precedes_scan
+                || (is_active_fallback_replica && envelopes.len() >= MIN_BACKFILL_COUNT),
             has_fallback_replica,
             is_repair,
             unstaged: envelopes.into(),

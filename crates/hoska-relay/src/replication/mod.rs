@@ -122,9 +122,20 @@ impl Replica {
     pub fn handle_input(&mut self, input: ReplicaInput, now: Time) -> Result<()> {
         self.writer.set_time(self.retention.get_store_time(now));
         match input {
-            ReplicaInput::Publish { request, envelopes, has_fallback_replica, is_repair } => {
-                self.ingest_publish(request, &envelopes, has_fallback_replica, is_repair, now)
-            }
+            ReplicaInput::Publish {
+                request,
+                envelopes,
+                has_fallback_replica,
+                is_repair,
+                is_behind,
+            } => self.ingest_publish(
+                request,
+                &envelopes,
+                has_fallback_replica,
+                is_repair,
+                is_behind,
+                now,
+            ),
             ReplicaInput::Replication(peer, frame) => self.handle_replication_frame(peer, frame)?,
             ReplicaInput::ReadDigests(topics) => self.requested_digests.extend(topics),
             ReplicaInput::ReadControlFingerprints(topics) => {

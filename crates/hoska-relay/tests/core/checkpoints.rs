@@ -83,6 +83,33 @@ fn heal_is_reported_only_for_the_topic_that_has_changed() {
 }
 
 #[test]
+fn repair_of_a_returning_primary_is_not_delivered_again() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let [returning, second, third, edge] = cluster.rank_relays(group.topic)[..] else {
+        unreachable!()
+    };
+    let (follower, messages) =
+        (cluster.connect_follower(edge, group.topic), group.create_messages(3));
+    cluster.isolate_relays(&[returning]);
+    cluster.run_seconds(12);
+    cluster.save_events(edge, &messages);
+    // The edge forgets what it has delivered.
+    cluster.run_seconds(30);
+    [second, third].into_iter().for_each(|it| cluster.nodes[it].is_backlog_paused = true);
+    cluster.cuts.clear();
+    cluster.run_seconds(3);
+    let member = cluster.connect_device(edge);
+    cluster.devices[member].is_repairing = true;
+    let request = cluster.devices[member].send_publish(&messages);
+    cluster.wait_for_outcome(member, request);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.devices[follower].delivered, messages);
+    let stored_ids = cluster.read_stored_ids(returning, group.topic);
+    assert!(messages.iter().all(|message| stored_ids.contains(&message.id())));
+}
+
+#[test]
 fn closing_the_links_of_unreachable_primaries_causes_no_further_checkpoint() {
     let mut cluster = Cluster::start(7);
     let group = cluster.create_group(1);

@@ -12,7 +12,7 @@ mod subscriptions;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hoska_wire::coverage::Coverage;
+use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::frame::{EnvelopeBatch, Refusal};
 use hoska_wire::placement::get_partition;
 use hoska_wire::query::{Answer, Query};
@@ -189,7 +189,9 @@ impl ReplicaServer {
         let refusal = match envelopes.expand() {
             Ok(envelopes) => {
                 if self.admission.try_admit(topic, class, get_publish_cost(&envelopes)) {
+                    let completeness = self.catch_up.get_completeness(get_partition(&topic));
                     let input = ReplicaInput::Publish {
+                        is_behind: completeness == Completeness::Partial,
                         request,
                         envelopes,
                         has_fallback_replica,
