@@ -15,7 +15,7 @@ It must never find deleted, retracted or replaced text, block the writer, or slo
 | One Bloom filter for each message | Chosen. A query tests them all, and decrypts those that pass. One message's filter can be deleted. |
 
 A filter has the pairs and triples of adjacent characters in the folded text, at 3 bits each. So any part of a word is found, in any script, without a tokenizer.
-Digits and ideographs also count by themselves, twice. Without that, the house number "48" took 1.5 s. A term of one letter passes every filter, and one of two letters over a quarter.
+Digits and ideographs also count by themselves, twice. Without that, the house number "48" took 1.5 s. It now takes 0.16 to 0.26 s (dev profile, load 190). A term of one letter passes every filter, and one of two letters over a quarter.
 
 The index only selects. Each result is checked against the text that its message shows now, so no edit, retraction or mark has to update the index in order to be correct.
 An idle device extends the index by one block at a time. The newest 8,192 or more feed entries have none, so a small store has no index and a catch-up writes none.

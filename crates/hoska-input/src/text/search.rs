@@ -11,6 +11,8 @@ const MAX_QUERY_LENGTH: usize = 1024;
 /// The characters of an excerpt on each side of its match.
 const LEADING_CHARACTER_COUNT: usize = 24;
 const TRAILING_CHARACTER_COUNT: usize = 120;
+/// More characters without a space are a sentence of a script that has no spaces.
+const MAX_WORD_LENGTH: usize = 20;
 
 /// The result of [`fold_character`] for the scripts up to Tibetan. Computing one takes hundreds of
 /// nanoseconds.
@@ -62,13 +64,16 @@ impl SearchTerms {
         let leading_cut = before.char_indices().nth_back(LEADING_CHARACTER_COUNT);
         let trailing_cut = after.char_indices().nth(TRAILING_CHARACTER_COUNT);
         // A part of a word or number misleads, as "…50" does for "150".
+        let is_word = |part: &str| part.chars().count() <= MAX_WORD_LENGTH;
         let shorten_before = |(cut, _): (usize, _)| {
             let kept = &before[cut..];
-            format!("…{}", kept.split_once(char::is_whitespace).map_or(kept, |(_, words)| words))
+            let split = kept.split_once(char::is_whitespace).filter(|(part, _)| is_word(part));
+            format!("…{}", split.map_or(kept, |(_, words)| words))
         };
         let shorten_after = |(cut, _): (usize, _)| {
             let kept = &after[..cut];
-            format!("{}…", kept.rsplit_once(char::is_whitespace).map_or(kept, |(words, _)| words))
+            let split = kept.rsplit_once(char::is_whitespace).filter(|(_, part)| is_word(part));
+            format!("{}…", split.map_or(kept, |(words, _)| words))
         };
         Excerpt {
             before: leading_cut.map_or(before.into(), shorten_before),
