@@ -56,6 +56,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [failover-after-replica-sets.md](failover-after-replica-sets.md): Failover with replica sets, before leases
 - [failover-timing.md](failover-timing.md): Detecting a failed edge
 - [final-history-check.md](final-history-check.md): Final history check
+- [fleet-and-120-relays.md](fleet-and-120-relays.md): The fleet, and 120 relays
 - [fleet-benchmark.md](fleet-benchmark.md): Measuring and checking a fleet
 - [fleet-runs.md](fleet-runs.md): Runs on many machines
 - [fragments.md](fragments.md): Long events in fragments
