@@ -59,6 +59,8 @@ used 490 ms of CPU on several threads.
 - The test of a frozen tab passed without the code that it tests, because Playwright keeps pages visible and Chromium then does not
   freeze them. A real freeze showed that the frozen tab was granted the ended worker's lock and kept it, so other tabs did not
   learn of that end. Those requests are shared now.
+- A tab that closed with an open feed stream restarted the device, because the worker freed a response during its read. Only a run on a
+  loaded machine reported the exception. A test now checks that the worker stays the same.
 - The test of a suspension does fail, with the removed member reading the message, when the worker's clocks hide the gap.
 
 ## Recorded history

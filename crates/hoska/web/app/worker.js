@@ -40,6 +40,11 @@ class Caller {
    * @type {Map<number, ServerResponse | null>}
    */
   #responses = new Map();
+  /**
+   * A response cannot be freed during a read.
+   * @type {WeakMap<ServerResponse, Promise<unknown>>}
+   */
+  #reads = new WeakMap();
   #isClosed = false;
 
   /**
@@ -67,7 +72,9 @@ class Caller {
       if (!response) return;
       const { status, contentType } = response;
       const isIdleStream = call.type === "start" && contentType === "text/event-stream";
-      const chunk = isIdleStream ? new Uint8Array() : await response.readChunk();
+      const read = isIdleStream ? Promise.resolve(new Uint8Array()) : response.readChunk();
+      this.#reads.set(response, read);
+      const chunk = await read;
       if (!this.#responses.has(id)) return;
       const { isComplete } = response;
       if (isComplete) this.#discardResponse(id);
@@ -94,8 +101,9 @@ class Caller {
   #discardResponse(id) {
     const response = this.#responses.get(id);
     this.#responses.delete(id);
-    response?.cancel();
-    response?.free();
+    if (!response) return;
+    response.cancel();
+    Promise.allSettled([this.#reads.get(response)]).then(() => response.free());
   }
 }
 

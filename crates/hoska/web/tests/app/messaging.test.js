@@ -82,6 +82,23 @@ testApp("tabs share one device, which moves when its tab closes", async (fixture
   assert.equal(own[0].author_device_id, own[1].author_device_id);
 });
 
+testApp("the device continues when another tab closes with an open stream", async (fixture) => {
+  const { phone, groupId } = await fixture.startGroup();
+  const findWorkerLock = async () => {
+    const { held = [] } = await phone.page.evaluate(() => navigator.locks.query());
+    return held.find(({ name, mode }) => name?.startsWith("worker") && mode === "exclusive")?.name;
+  };
+  const lockName = await findWorkerLock();
+  assert(lockName);
+  const secondTab = await phone.openTab(`#${groupId}`);
+  await sendText(secondTab, "one");
+  await findRow(secondTab, "one").getByText("Saved").waitFor();
+  await secondTab.close();
+  await sendText(phone.page, "two");
+  await findRow(phone.page, "two").getByText("Saved").waitFor();
+  assert.equal(await findWorkerLock(), lockName);
+});
+
 testApp(
   "a frozen tab gives the device to another, and continues when it resumes",
   async (fixture) => {
