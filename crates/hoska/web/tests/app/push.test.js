@@ -81,15 +81,22 @@ testApp(
     await session.send("ServiceWorker.enable");
     const [worker] = page.context().serviceWorkers();
     const fields = { origin: new URL(url).origin, registrationId: await update };
+    // Polling getNotifications would race with their display.
+    await worker.evaluate(() => {
+      const scope = /** @type {any} */ (self);
+      const showNotification = scope.registration.showNotification.bind(scope.registration);
+      scope.shownBodies = [];
+      scope.registration.showNotification = async (/** @type {any[]} */ ...parameters) => {
+        await showNotification(...parameters);
+        scope.shownBodies.push(parameters[1].body);
+      };
+    });
     await page.goto("about:blank");
     for (const data of ["normal", "urgent"]) {
       await session.send("ServiceWorker.deliverPushMessage", { ...fields, data });
     }
     const listBodies = () =>
-      worker.evaluate(async () => {
-        const notifications = await /** @type {any} */ (self).registration.getNotifications();
-        return notifications.map((/** @type {Notification} */ { body }) => body).sort();
-      });
+      worker.evaluate(() => /** @type {any} */ (self).shownBodies.toSorted());
     await waitUntil("there are two notifications", async () => (await listBodies()).length === 2);
     assert.deepEqual(await listBodies(), ["New messages", "Urgent message"]);
   },
