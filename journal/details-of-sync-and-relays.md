@@ -93,8 +93,7 @@ A relay renews the leases of all subscriptions with one frame of 8 bytes, in any
 so a delay only makes a lease older. A new connection is leased one round trip after it subscribes, and the last lease of a lost one still counts.
 In low-power mode, the device holds leases only for a minute after it has had a draft, changed a composition or marked messages as read.
 
-To notice short suspensions, a thread reads
-the clocks every 300 ms while the device holds leases, has something to seal or reaches no relay.
+To notice short suspensions, a thread reads the clocks every 300 ms while the device holds leases, has something to seal or reaches no relay.
 
 A draft that finds its group or the inbox without a lease starts rounds, which precede all other queries and take one round trip.
 
@@ -361,3 +360,34 @@ With less than 16 MiB free, the index stays in memory and the sweep waits.
 ### Threads
 
 A router that is less than a third busy does the mergers' work and short fan-outs itself, because a wake-up would cost more.
+
+## Events
+
+### Deciding about open exclusions
+
+The excluding device decides at once, and others after 3 s and a random delay. If only cutoffs are due, each further change restarts that, for up to four times its length.
+
+### Choosing a key
+
+These rules apply to the keys that meet the [send rule](../docs/protocol.md#send-rule).
+
+Concurrent rotations leave several usable keys, and up to 32 of them, those with the lowest IDs, take turns: a device selects the
+one with the fewest full hundreds of messages, then the lowest ID. The author of the lowest ID rotates when those keys average
+410 messages, without waiting for a message of its own.
+
+A synced device that has no key, because of condition 5 on another device's keys or because another member's last membership event
+changed the state, expects that device's key. It queues a new send that is not urgent, [compares with relays](../docs/sync.md#sealing) once,
+and rotates only if it still has none.
+
+### Merging keys
+
+A device merges at once if it is exporting, or if its last key follows its own change without merging anything. If it has uploaded that key within the last 9 s, the other authors
+are probably connected too. The one with the deepest such key then merges at once, even branches that need no merge, and the others keep their cutoffs for that key during one turn. Otherwise a device waits for its turn, and then compares with relays.
+The authors of the last keys come first, the deepest key's first, and then the roster. Turns take 2 s, and have 1, 2, 4 and more devices. The wait starts again when
+a key follows the oldest branch that needed the merge.
+
+### Other delays
+
+- Removals and additions that wait to share an event do so until the relays answer, for at most 5 s. A draft, an export or another call that changes the group ends the wait.
+- Before it takes over an [unconfirmed grant](../docs/protocol.md#unconfirmed-grants), a device waits for 10 s of connected time, and then for one turn per position in the roster. A turn is 200 ms per invitee, and at least 1 s.
+- When a membership change leaves the group without a member's log, a device rotates after 2 s plus 100 ms for each device before it in the roster.
