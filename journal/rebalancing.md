@@ -33,3 +33,12 @@ In `tests/sync_client/rebalance.rs`, on a virtual clock, no delivery during the 
 |---|---|
 | `double-relays.toml`, 220 s after the change | 532 to 578 |
 | `rolling-restart.toml`, 203 s after the last start | 535 to 562 |
+
+Both ran on a busy machine, where their latencies say nothing. On an idle one, with half of the reference load per relay and windows of 3 s, three runs each:
+
+| Event | p99 before, ms | In its window | In the next |
+|---|---|---|---|
+| Three relays become six | 72–76 | **328–401**, with 5 to 28 refusals | 65–67, and 62–69 while the first devices move |
+| One of six is killed, and starts 2 s later | 83–111 and 193–203, on a nearly saturated machine | **332–451**; `da765739` had 336–422 | 172–344 |
+
+**Neither keeps the p99 within twice its value.** The peaks precede the first move, so they belong to the change of the directory and to the failover. I did not trace them.
