@@ -16,16 +16,16 @@ Each file records one decision or investigation: the problem, the options with t
 - [accepted-limits.md](accepted-limits.md): Five limits that stay in the threat model
 - [addition-during-a-total-outage.md](addition-during-a-total-outage.md): Does a user who is added during a total outage miss keys?
 - [address-families.md](address-families.md): IPv4 and IPv6
-- [admission-under-overload.md](admission-under-overload.md): Requests wait at the edge, and devices add no load
+- [admission-under-overload.md](admission-under-overload.md): Admission under overload
 - [author-proofs.md](author-proofs.md): Author proofs on key and membership events
 - [background-shares.md](background-shares.md): Shares of the link and the writer for orphans
 - [backups.md](backups.md): Encrypted backups
 - [bad-wraps.md](bad-wraps.md): Bad wraps
-- [browser-app.md](browser-app.md): The device in a browser
 - [baseline.md](baseline.md): The baseline, and the first figure for every target
 - [batched-sends.md](batched-sends.md): The limit of fan-out, and io_uring
 - [binding-exclusions.md](binding-exclusions.md): When a removal, revocation or reset is binding
 - [blocking-output.md](blocking-output.md): A blocked log, and readiness without evidence
+- [browser-app.md](browser-app.md): The device in a browser
 - [capacity-model.md](capacity-model.md): Scale-out, and a model beyond it
 - [catch-up-under-traffic.md](catch-up-under-traffic.md): Catch-up under live traffic
 - [checkpoints.md](checkpoints.md): Checkpoints in place of `Resync`
@@ -42,6 +42,8 @@ Each file records one decision or investigation: the problem, the options with t
 - [deadline-review.md](deadline-review.md): Review of the delivery deadlines
 - [delivery-deadlines.md](delivery-deadlines.md): A deadline for every delivery
 - [dependencies.md](dependencies.md): Licenses and advisories of dependencies
+- [details-of-sync-and-relays.md](details-of-sync-and-relays.md): Details of sync and relays
+- [details-of-the-interfaces.md](details-of-the-interfaces.md): Details of the interfaces
 - [device-core.md](device-core.md): One device state machine, and layers that own their tables
 - [device-instructions.md](device-instructions.md): Counting a device's work
 - [device-labels.md](device-labels.md): Device names, and other status that was false

@@ -76,3 +76,17 @@ and the wait is for one part. `backlog_arrives_although_the_store_refuses_a_whol
 **`scale/short_connections_never_expire_orphans` fails,** in three of three runs and with `--control`, and passes at `8ec59394`. The orphans are still requested, but have not expired after nine imitated days.
 The script adds 30 minutes to the clock at a time, which the single suspension detector takes for a suspension: the process has missed its timeout by that long. That is right, since a stopped process is not connected,
 so the script can no longer imitate connected time. Steps short enough would need about 200,000 messages. It is deleted, and `short_connections_count_toward_a_backoff_and_each_expedites_the_requests` tests the same bug on a virtual clock.
+
+## Concurrent stages
+
+The last sequential `.ci/run` took 41 minutes, before the app and Windows. It now builds everything at once, then runs the Rust and web tests at once, and last the checks that have deadlines.
+
+The first concurrent run, at `946702b2`, shared the machine with other work at a load average of up to 250, and had every test stage in one phase.
+
+| Failure | Cause |
+|---|---|
+| `check local`: 56 saves took up to 14.6 s after three paused relays resumed, and two deliveries 10.2 s after all relays restarted | Not traced. The same binary was clean at a load of 30 to 60, with a longest save of 3.5 s. A recovery on a saturated machine may really take that long. |
+| The bindings' type check | A new test's import |
+| The app: a frozen tab; three timeouts in Firefox; the full quota | A real bug, which closing a tab during a read triggered; the tests' use of `goBack`; the test's assumption that one message is refused |
+| The app: a push showed fewer than two notifications | Probably the test's polling of `getNotifications` during their display. It now records the calls of `showNotification` that succeed. |
+| Firefox: a coordinator's approval of three showed no error | Not traced |

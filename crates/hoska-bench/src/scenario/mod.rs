@@ -1,4 +1,4 @@
-//! The scenario file. `docs/benchmarks.md` describes every field.
+//! The scenario file.
 
 mod links;
 mod load;

@@ -20,7 +20,7 @@ pub struct DeviceCommand {
     /// Make no connections to relays
     #[arg(long)]
     offline: bool,
-    /// Check only one of the two idle connections every few seconds, which saves a fifth of the data
+    /// Check only one of the two idle connections every few seconds, which saves some idle traffic
     #[arg(long)]
     low_power: bool,
     /// Let other devices synchronize directly, for example on 0.0.0.0:7450
