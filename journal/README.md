@@ -117,6 +117,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [replica-sets.md](replica-sets.md): A replica set per partition
 - [request-limits.md](request-limits.md): Limits on requests
 - [retention.md](retention.md): Retention
+- [return-of-a-zone.md](return-of-a-zone.md): The return of a zone
 - [review-of-deployment-and-overload.md](review-of-deployment-and-overload.md): Review of enrollment, the locked store, corrections and overload handling
 - [rotation-staggering.md](rotation-staggering.md): Staggering rotations in hot groups
 - [rules-without-every-relay.md](rules-without-every-relay.md): What cannot hold without a rule over every relay
