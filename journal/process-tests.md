@@ -89,4 +89,4 @@ The first concurrent run, at `946702b2`, shared the machine with other work at a
 | The bindings' type check | A new test's import |
 | The app: a frozen tab; three timeouts in Firefox; the full quota | A real bug, which closing a tab during a read triggered; the tests' use of `goBack`; the test's assumption that one message is refused |
 | The app: a push showed fewer than two notifications | Probably the test's polling of `getNotifications` during their display. It now records the calls of `showNotification` that succeed. |
-| Firefox: a coordinator's approval of three showed no error | Not traced |
+| Firefox: a coordinator's approval of three showed no error | The driver's `fill` appended to the number field, so the limit was 1002 instead of 2. The test now types it. |

@@ -23,7 +23,9 @@ testEachScreen("a coordinator approves several people at once", async (fixture) 
   await page.getByRole("alert").getByText("exceeds the limit of 100").waitFor();
   await page.getByLabel("Name of the team").fill("North <team>");
   await page.getByRole("checkbox", { name: "Water" }).check();
-  await page.getByLabel("Most people").fill("2");
+  // In Firefox, `fill` appends to a number field.
+  await page.getByLabel("Most people").press("ControlOrMeta+a");
+  await page.getByLabel("Most people").press("2");
   await page.getByLabel("Address of the Hoska app").fill("https://app.example/");
   await clickButton(page, "Create");
   const link = await readLink(page);
