@@ -55,6 +55,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [enrollment.md](enrollment.md): Enrollment by one link
 - [event-format.md](event-format.md): The event format
 - [failover-after-leases.md](failover-after-leases.md): Failover after leases and takeovers
+- [failover-after-overload-control.md](failover-after-overload-control.md): Failover after overload control
 - [failover-after-replica-sets.md](failover-after-replica-sets.md): Failover with replica sets, before leases
 - [failover-timing.md](failover-timing.md): Detecting a failed edge
 - [final-history-check.md](final-history-check.md): Final history check

@@ -90,3 +90,6 @@ The first concurrent run, at `946702b2`, shared the machine with other work at a
 | The app: a frozen tab; three timeouts in Firefox; the full quota | A real bug, which closing a tab during a read triggered; the tests' use of `goBack`; the test's assumption that one message is refused |
 | The app: a push showed fewer than two notifications | Probably the test's polling of `getNotifications` during their display. It now records the calls of `showNotification` that succeed. |
 | Firefox: a coordinator's approval of three showed no error | The driver's `fill` appended to the number field, so the limit was 1002 instead of 2. The test now types it. |
+
+All 475 scripts then ran on `73575b78`, and 463 had their expected result. Four are the open bugs that CI lacks. Seven failed in their set-up, because `relay.toml` no longer ends with `[limits]` and a local
+directory has URLs; they pass with a corrected set-up. In `false_completeness_hides_a_saved_removal`, two wiped relays had not copied 64 MB over 6 Mbit/s after 300 s.

@@ -3,7 +3,7 @@
 import time
 
 from support.client import Environment, require
-from support.common import run_script
+from support.common import run_script, set_limit
 from support.operator import Network
 
 
@@ -15,7 +15,9 @@ def check_readiness(environment: Environment, is_control: bool) -> str | None:
     # With one full relay, as in the control, two relays can still save events.
     for relay in network.relays[: 1 if is_control else 2]:
         relay.stop()
-        relay.config_file.write_text(relay.config_file.read_text() + "max_stored_bytes = 100\n")
+        relay.config_file.write_text(
+            set_limit(relay.config_file.read_text(), "max_stored_bytes", 100)
+        )
         relay.start()
     time.sleep(5)
     require(network.relays[0].get_status()["is_full"], "max_stored_bytes did not fill the relay")

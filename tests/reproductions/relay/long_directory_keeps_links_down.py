@@ -39,7 +39,9 @@ def add_revocations(operator_directory: Path) -> None:
 
     path = operator_directory / "directory.json"
     signed = json.loads(path.read_text())
-    directory = signed["directory"]
+    # The encoding below is that of a directory without URLs.
+    del signed["websocket_urls"]
+    directory, signed["format_version"] = signed["directory"], 1
     directory["revoked_credentials"] = [os.urandom(32).hex() for _ in range(REVOCATION_COUNT)]
     encoding = encode_varint(directory["version"]) + encode_varint(len(directory["relays"]))
     for relay in directory["relays"]:

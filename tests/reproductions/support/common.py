@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import os
+import re
 import subprocess
 import sys
 import time
@@ -198,3 +199,10 @@ def run_script(check: Callable[[Environment, bool], str | None]) -> None:
         sys.exit(2)
     print(violation or "the promise holds")
     sys.exit(1 if violation else 0)
+
+
+def set_limit(config: str, name: str, value: int) -> str:
+    """Return the text of a relay.toml with a field of `[limits]` set."""
+    config = re.sub(rf"(?m)^{name} = .*\n", "", config)
+    require("[limits]\n" in config, "relay.toml has no [limits]")
+    return config.replace("[limits]\n", f"[limits]\n{name} = {value}\n")

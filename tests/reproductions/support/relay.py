@@ -25,6 +25,7 @@ from support.client import (  # noqa: F401
     require,
     wait_until,
 )
+from support.common import set_limit
 
 BLOCK_LENGTH = 4096
 SECONDS_PER_DAY = 86_400
@@ -224,9 +225,9 @@ def restart_relay(relay: Relay, timeout_s: float = 30) -> None:
 
 
 def restart_with_limit(relay: Relay, name: str, value: int) -> None:
-    """Set a field of `[limits]`, which is the last table of relay.toml."""
+    """Set a field of `[limits]` in relay.toml."""
     path = get_config_path(relay)
-    path.write_text(re.sub(rf"(?m)^{name} = .*\n", "", path.read_text()) + f"{name} = {value}\n")
+    path.write_text(set_limit(path.read_text(), name, value))
     restart_relay(relay)
 
 

@@ -10,6 +10,7 @@ import re
 import time
 
 from support.client import Environment, wait_until
+from support.common import set_limit
 from support.sync import (
     Link,
     RemoteDevice,
@@ -47,7 +48,7 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
     for relay in cluster.relays:
         path = relay.data_directory.parent / "relay.toml"
         config = re.sub(r"(?m)^max_connections_per_credential = .*\n", "", path.read_text())
-        path.write_text(config + "max_connections_per_credential = 1\n")
+        path.write_text(set_limit(config, "max_connections_per_credential", 1))
         relay.restart()
         wait_until_ready(cluster)
     occupants = [cluster.create_device("occupant").start() for _ in range(4)]

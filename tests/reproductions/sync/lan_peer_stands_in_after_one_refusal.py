@@ -10,7 +10,7 @@ import re
 import time
 
 from support.client import Environment, wait_until
-from support.common import get_connectivity
+from support.common import get_connectivity, set_limit
 from support.sync import (
     Link,
     RemoteDevice,
@@ -50,7 +50,7 @@ def run_test(environment: Environment, is_control: bool) -> tuple[bool, str]:
         device.stop()
     config_path = relay.data_directory.parent / "relay.toml"
     config = re.sub(r"(?m)^max_connections_per_credential = .*\n", "", config_path.read_text())
-    config_path.write_text(config + "max_connections_per_credential = 1\n")
+    config_path.write_text(set_limit(config, "max_connections_per_credential", 1))
     relay.restart()
     wait_until_ready(cluster)
     occupant.start()

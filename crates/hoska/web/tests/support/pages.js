@@ -39,7 +39,10 @@ export async function saveDownload(element, directory) {
   return waitUntil("the file is saved", async () => {
     const names = (await readdir(directory)).filter((name) => !previousNames.includes(name));
     if (names.length !== 1 || /\.(crdownload|part)$/.test(names[0])) return null;
-    const content = await readFile(join(directory, names[0]));
-    return content.length > 0 ? content : null;
+    // Firefox renames a temporary file, so the listed one may be gone.
+    const content = await readFile(join(directory, names[0])).catch((error) => {
+      if (error.code !== "ENOENT") throw error;
+    });
+    return content?.length ? content : null;
   });
 }
