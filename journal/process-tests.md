@@ -93,3 +93,4 @@ The first concurrent run, at `946702b2`, shared the machine with other work at a
 
 All 475 scripts then ran on `73575b78`, and 463 had their expected result. Four are the open bugs that CI lacks. Seven failed in their set-up, because `relay.toml` no longer ends with `[limits]` and a local
 directory has URLs; they pass with a corrected set-up. In `false_completeness_hides_a_saved_removal`, two wiped relays had not copied 64 MB over 6 Mbit/s after 300 s.
+That copy is near the script's timeout in any case: side by side, the script passed in 301 s, and in 328 s with the binary of `da765739`.

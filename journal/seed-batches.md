@@ -157,3 +157,6 @@ The authors of those changes ran about 10,000 unused seeds on their own builds, 
 | 5140000817 | My guess of a missing mark was wrong. An offline device revokes two siblings 1.5 s apart, and exports one event with a cutoff and a time for each. The model took the first time for both, and so expected a mark on a message that was saved before its author's revocation. The protocol says that a time belongs to the cutoff before it. | The model |
 | 5120000285 | The admin had two grants. A device always acted with the most senior one, which was concurrent with the removal of the creator and so could not answer it. | A grant of a returned creator uses the authority that answers the most removals. |
 | 3121000099 | A reset reactivated a device after its user had left. No member gives keys to a former member, the reports came from a member that the device could not know, and only siblings that the reset excludes shared their control keys. | A sibling also shares them for a group in which the user is no member. |
+
+**1,000 seeds of each of the six kinds,** from 210,000,000 on, ran on `73575b78`. None broke a promise other than the deadline. Six were late, and were not traced: 1210000187 by at least 41.5 s, as at `da765739`,
+2210000552 by at least 14.4 s, 3210000359 by at least 1.9 s, and 2210000272, 5210000063 and 5210000085 by under 5 s.

@@ -2,7 +2,10 @@
 import { readFile } from "node:fs/promises";
 import { IS_CONTROL, chooseFile, runReproduction, sleep, waitUntil } from "./support.mjs";
 
-const PHOTO = new URL("../../../crates/hoska-device/tests/photos/fixtures/photo.jpg", import.meta.url);
+const PHOTO = new URL(
+  "../../../crates/hoska-device/tests/photos/fixtures/photo.jpg",
+  import.meta.url,
+);
 
 await runReproduction(async (environment) => {
   const { devices, groupId } = await environment.startGroup(["Amina", "Bao"]);
