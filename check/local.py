@@ -38,11 +38,6 @@ class Relay:
         self.process.kill()
         self.process.wait()
 
-    def replace_config(self, config: str) -> None:
-        self.kill_process()
-        self.config_path.write_text(config)
-        self.start_process()
-
 
 def start_relays(binary: Path, directory: Path, stack: ExitStack) -> tuple[Path, list[Relay]]:
     """Let `hoska cluster up` create a network, then run its relays as children of this process."""
@@ -125,11 +120,20 @@ class FaultInjector:
 
     def _fill_relays(self) -> None:
         configs = {relay: relay.config_path.read_text() for relay in self._relays}
-        for relay, config in configs.items():
-            relay.replace_config(config.replace("[limits]", "[limits]\nmax_stored_bytes = 1"))
+        limits = "[limits]\nmax_stored_bytes = 1"
+        self._restart_relays({it: text.replace("[limits]", limits) for it, text in configs.items()})
         time.sleep(RELAY_FULL_S)
+        self._restart_relays(configs)
+
+    def _restart_relays(self, configs: dict[Relay, str]) -> None:
+        """No relay runs while a file is written, which can take seconds on a busy disk."""
+        for relay in configs:
+            relay.process.kill()
         for relay, config in configs.items():
-            relay.replace_config(config)
+            relay.process.wait()
+            relay.config_path.write_text(config)
+        for relay in configs:
+            relay.start_process()
 
     def _wipe_relay(self) -> None:
         relay = self._generator.choice(self._relays)
