@@ -94,3 +94,12 @@ The first concurrent run, at `946702b2`, shared the machine with other work at a
 All 475 scripts then ran on `73575b78`, and 463 had their expected result. Four are the open bugs that CI lacks. Seven failed in their set-up, because `relay.toml` no longer ends with `[limits]` and a local
 directory has URLs; they pass with a corrected set-up. In `false_completeness_hides_a_saved_removal`, two wiped relays had not copied 64 MB over 6 Mbit/s after 300 s.
 That copy is near the script's timeout in any case: side by side, the script passed in 301 s, and in 328 s with the binary of `da765739`.
+
+### Deadlines beside a busy disk
+
+The next run had the two recorded histories, the app's tests and a deletion of about 17 GB at the same time. Writing one small file then took seconds.
+
+| Check | First run | Change | Second run |
+|---|---|---|---|
+| `check local` | 24 messages were saved during `fill all relays`. The harness had restarted the relays one after another, so two still ran without the limit for 3 s, and again before the recorded end. | All relays stop before the first file is written. A second model reviewed the record and the change, and accepted both. | Clean; the longest save took 3.3 s |
+| `check browser` | 11 such messages, 133 saves of up to 24.8 s, and 62 deliveries of 10.1 s after the dead zone | The same, and it runs after the app's other tests. That the disk caused the delays is likely and not shown. | Clean; the longest delivery took 3.1 s |
