@@ -103,3 +103,6 @@ The next run had the two recorded histories, the app's tests and a deletion of a
 |---|---|---|---|
 | `check local` | 24 messages were saved during `fill all relays`. The harness had restarted the relays one after another, so two still ran without the limit for 3 s, and again before the recorded end. | All relays stop before the first file is written. A second model reviewed the record and the change, and accepted both. | Clean; the longest save took 3.3 s |
 | `check browser` | 11 such messages, 133 saves of up to 24.8 s, and 62 deliveries of 10.1 s after the dead zone | The same, and it runs after the app's other tests. That the disk caused the delays is likely and not shown. | Clean; the longest delivery took 3.1 s |
+
+Two of the app's tests then failed once in Chromium. The test of a suspension had passed its check for a leak, and read the sender's page before that had rendered; it now waits for the row.
+The test of notifications saw none. It polled `getNotifications` like the test of pushes, and now reads them once `showNotification` has succeeded. That cause is inferred. Both then passed in six of six runs.

@@ -8,7 +8,6 @@ import {
   clickButton,
   findComposerInput,
   findRow,
-  listTexts,
   openConversation,
   sendText,
 } from "../support/actions.js";
@@ -142,5 +141,5 @@ testApp("a suspended browser seals nothing for a member removed meanwhile", asyn
   await waitForTexts(laptop, groupId, ["welcome", "public", "secret"]);
   await guest.importFrom(laptop);
   await waitForTexts(guest, groupId, ["welcome", "public"]);
-  assert((await listTexts(phone.page)).includes("secret"));
+  await findRow(phone.page, "secret").waitFor();
 });

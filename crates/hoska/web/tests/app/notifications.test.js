@@ -21,6 +21,15 @@ testApp("a background app notifies without the text, and urgency sounds", async 
       start.call(this, time);
     };
   });
+  // Polling getNotifications would race with their display.
+  await page.evaluate(() => {
+    const { showNotification } = ServiceWorkerRegistration.prototype;
+    ServiceWorkerRegistration.prototype.showNotification = async function (title, options) {
+      await showNotification.call(this, title, options);
+      document.body.dataset.shownCount = `${Number(document.body.dataset.shownCount ?? 0) + 1}`;
+    };
+  });
+  const countShown = () => page.evaluate(() => Number(document.body.dataset.shownCount ?? 0));
   await laptop.sendTexts(groupId, ["seen"]);
   await findRow(page, "seen").waitFor();
   await phone.waitForUnreadCount(groupId, 0);
@@ -30,13 +39,13 @@ testApp("a background app notifies without the text, and urgency sounds", async 
   // A headless browser's tabs never lose the focus.
   await page.evaluate(() => void (document.hasFocus = () => false));
   await laptop.sendTexts(groupId, ["private"]);
-  await waitUntil("there is a notification", async () => (await listNotifications()).length > 0);
+  await waitUntil("there is a notification", async () => (await countShown()) > 0);
   assert.equal(await countSounds(), 0);
   await phone.call("POST", `groups/${groupId}/preferences`, { is_muted: true });
   await laptop.sendTexts(groupId, ["muted"]);
   await page.locator(".sidebar").getByText("muted").waitFor();
   await laptop.sendMessage(groupId, { text: "evacuate", urgent: true });
-  await waitUntil("there are two", async () => (await listNotifications()).length === 2);
+  await waitUntil("there are two", async () => (await countShown()) >= 2);
   assert.deepEqual(await listNotifications(), ["Water: 1 unread message", "Water: Urgent message"]);
   assert.equal(await countSounds(), 1);
 });
