@@ -131,7 +131,7 @@ While the edge reports all primary replicas as unreachable, a member broadcasts 
 
 ### Revocation lookups
 
-A lookup reads one [revocation inbox](../docs/protocol.md#revocation-lookups) through every connection, and subscribes to nothing.
+A lookup reads one [revocation inbox](../crates/hoska-core/README.md#revocation-lookups) through every connection, and subscribes to nothing.
 The device at once dials a second relay if it has no standby, and up to four missing replicas if its relays reach no read quorum. It dials a third if two do not complete the lookup promptly.
 
 | Outcome | Condition |
@@ -369,7 +369,7 @@ The excluding device decides at once, and others after 3 s and a random delay. I
 
 ### Choosing a key
 
-These rules apply to the keys that meet the [send rule](../docs/protocol.md#send-rule).
+These rules apply to the keys that meet the [send rule](../crates/hoska-core/README.md#send-rule).
 
 Concurrent rotations leave several usable keys, and up to 32 of them, those with the lowest IDs, take turns: a device selects the
 one with the fewest full hundreds of messages, then the lowest ID. The author of the lowest ID rotates when those keys average
@@ -389,5 +389,5 @@ a key follows the oldest branch that needed the merge.
 ### Other delays
 
 - Removals and additions that wait to share an event do so until the relays answer, for at most 5 s. A draft, an export or another call that changes the group ends the wait.
-- Before it takes over an [unconfirmed grant](../docs/protocol.md#unconfirmed-grants), a device waits for 10 s of connected time, and then for one turn per position in the roster. A turn is 200 ms per invitee, and at least 1 s.
+- Before it takes over an [unconfirmed grant](../crates/hoska-core/README.md#unconfirmed-grants), a device waits for 10 s of connected time, and then for one turn per position in the roster. A turn is 200 ms per invitee, and at least 1 s.
 - When a membership change leaves the group without a member's log, a device rotates after 2 s plus 100 ms for each device before it in the roster.

@@ -61,7 +61,7 @@ group name, contacts or coordinates in an open form.
 Creating a group waits up to 5 s for a lookup of revoked devices. Linking a device waits as long for one that refuses a request that another user has used, and `init --recover` for earlier resets, so that a slow clock does not matter.
 A second `successor` replaces that of a queued leave, and a refused leave neither promotes nor closes. Another rename replaces a queued one, and the current name cancels it.
 
-An addition, promotion or readmission waits for a catch-up of the group, and except for a promotion for a [lookup](../docs/protocol.md#revocation-lookups).
+An addition, promotion or readmission waits for a catch-up of the group, and except for a promotion for a [lookup](../crates/hoska-core/README.md#revocation-lookups).
 The call waits up to 5 s for each; after that, or offline, the change is queued until a sync or an export. Only an offline device that has never
 used a relay seals it at once. An addition fails if the catch-up shows a removal or leave of its user that was unknown at the call, or when its
 roster was parsed; repeat it to readmit that user. While one of these or a rename is queued, its caller cannot

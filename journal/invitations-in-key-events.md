@@ -17,7 +17,7 @@ The archive also involved every relay in every partition, which replica sets can
 ## Decision
 
 **Whatever a recipient needs in order to find an event is part of its dependencies.** Relays already store an event only with those. The key event's header commits to a list of invitations, a relay stores no key
-without its list, and a device seals a message only under a key that has invited its whole roster, unless it lacks the lookups for that. [protocol.md](../docs/protocol.md#invitations) has the format.
+without its list, and a device seals a message only under a key that has invited its whole roster, unless it lacks the lookups for that. [protocol.md](../crates/hoska-core/README.md#invitations) has the format.
 
 ## Options
 

@@ -57,7 +57,7 @@ That left groups which the user was never in, and every message of an unaware se
 sealed a grant, was restored from a backup older than the revocation, and added the phone. Old rosters make both likely.
 
 The revoker now publishes its log where any contact leads, and a granter reads it first
-([protocol](../docs/protocol.md#revocation-lookups)). The alternatives were compared by reasoning.
+([protocol](../crates/hoska-core/README.md#revocation-lookups)). The alternatives were compared by reasoning.
 
 | Question | Chosen | Rejected |
 |---|---|---|
