@@ -386,3 +386,20 @@ It ran nothing, so the defects are not reproduced. All replacements are applied,
 | Three `should_panic` tests must now pass | Stricter. `revived_device_returns_…` moved to another file; no test was deleted. |
 | The removed or narrowed rows of the README | Each has a fix and a test or script. The test of a later added relay uses an invitation, not a link. |
 | Fixtures | Those of versions 1 to 5 are untouched. Version 6 and two separate files of version 3 are new, and version 6 was written twice. |
+
+## Changes from `a7c6029f` to `0b30a5ae`
+
+A model that wrote none of them read the diffs and the product code that each test covers. It did not run the browser tests. No assertion, limit, seed or checker rule was removed.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `check/local.py` stops all relays before it fills or frees them | As strict | The rule `refusal` assumes that every relay is full from the recorded start to the recorded end, which a rolling restart did not provide. `RELAY_FULL_S` and the rule are unchanged, and each fill now adds two total outages. |
+| `.ci/run` records the browsers' history apart from the app's other tests | Same rules and workload, on a less loaded machine | The disk load was never part of the recorded faults. But the failed run's saves of up to 24.8 s and deliveries of 10.1 s were not attributed, so the clean second run does not explain them. Nothing checks a browser device on a slow disk. |
+| The app's two browsers run one after another, beside the other stages | As strict | `set -e` still fails the stage for either. A failure in Chromium now skips Firefox. |
+| The suspended browser's test waits for its own row | As strict for the leak, weaker for the rendering time | The assertions on the laptop and the removed guest are unchanged. The row gets the driver's timeout instead of none, and no promise bounds it below that. |
+| The notification test counts calls of `showNotification` | As strict | The final list and the sound count are still exact. A notification for the muted message has the tag of the first, so it would change that list. The list is now read once instead of polled. |
+| The enrollment test types the limit | As strict | It still requires "2 remaining uses" and "2 of 2 used". |
+| `saveDownload` retries after `ENOENT` | As strict | Other errors are thrown, and a file that never appears still times out. |
+| `set_limit` in four places | Stricter | It fails the set-up without `[limits]`. The values are the same. |
+| `long_directory_keeps_links_down` removes the URLs from its directory | As strict | It has the same 29,000 revocations, rate and timeout. It does not cover a long directory with URLs, and never did. |
+| `reload_loses_the_original_of_a_photo` | Formatting only | |
