@@ -18,11 +18,13 @@ pub fn explain_operations(
 ) -> Result<Vec<Operation>, Error> {
     for operation in &mut operations {
         if operation.state == OperationState::Sealed && operation.error.is_none() {
-            let refusal = transaction.uploads.find_blocking_refusal(operation.operation_id)?;
-            let has_receipts = operation.relays.len() >= SAVED_RECEIPT_COUNT;
-            operation.error = match refusal {
-                _ if has_receipts => Some(AWAITS_UPLOADS.to_owned()),
-                refusal => refusal.map(ToString::to_string).map(hoska_input::text::describe_error),
+            operation.error = if operation.relays.len() >= SAVED_RECEIPT_COUNT {
+                // An audit of the key's wraps and an upload in flight end by themselves.
+                let is_delayed = transaction.uploads.has_delayed_uploads(operation.group_id)?;
+                is_delayed.then(|| AWAITS_UPLOADS.to_owned())
+            } else {
+                let refusal = transaction.uploads.find_blocking_refusal(operation.operation_id)?;
+                refusal.map(ToString::to_string).map(hoska_input::text::describe_error)
             };
         }
     }

@@ -174,6 +174,22 @@ fn message_is_saved_only_after_the_invitations_of_its_group() {
 }
 
 #[test]
+fn control_event_in_flight_is_no_error_of_a_later_message_until_a_relay_leaves_it_unsaved() {
+    let (mut alice, group) = create_sender();
+    alice.rename_group(group, "renamed").unwrap();
+    let id = alice.queue_draft(group, build_message("text"));
+    report_receipts(&mut alice, Class::Message, 1, &[1, 2]);
+    let operation = alice.get_operation(id).unwrap();
+    assert_eq!((operation.state, operation.error), (OperationState::Sealed, None));
+
+    report_receipts(&mut alice, Class::Control, 100, &[1]);
+    assert!(alice.get_operation(id).unwrap().error.unwrap().contains("not on two relays"));
+    report_receipts(&mut alice, Class::Control, 100, &[2]);
+    let operation = alice.get_operation(id).unwrap();
+    assert_eq!((operation.state, operation.error), (OperationState::Saved, None));
+}
+
+#[test]
 fn partly_uploaded_file_is_not_deleted() {
     let (mut alice, group_id) = create_sender();
     let id = send_file(&mut alice, group_id);

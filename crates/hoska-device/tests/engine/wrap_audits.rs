@@ -115,6 +115,7 @@ fn first_message_is_sealed_at_once_and_saved_after_the_audit_even_across_a_resta
     for is_first in [true, false] {
         let id = alice.queue_draft(group, build_message("water"));
         assert_eq!(report_receipts(&mut alice, Class::Message, 1, &[1, 2]), 1);
+        assert_eq!(alice.get_operation(id).unwrap().error, None);
         if is_first {
             assert_eq!(get_state(&mut alice, id), OperationState::Sealed);
             alice = alice.restart("alice again");

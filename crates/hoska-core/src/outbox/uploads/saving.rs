@@ -173,10 +173,21 @@ impl Uploads<'_> {
     pub fn has_required_uploads(&self, topic: Topic) -> Result<bool, Error> {
         let query = "SELECT 1 FROM uploads WHERE required_by = ?1
                      UNION ALL SELECT 1 FROM uploads WHERE required_by <= ?2";
-        let deferred = DeferredEvents::new(self.tables);
         Ok(self.tables.has_row(query, (topic.0, LINK_TOPIC.0))?
-            || deferred.has_queued_invitations(topic)?
-            || deferred.has_withheld_invitations(topic)?)
+            || self.has_deferred_invitations(topic)?)
+    }
+
+    /// Like [`Self::has_required_uploads`], without those that await the first answer of a relay.
+    pub fn has_delayed_uploads(&self, topic: Topic) -> Result<bool, Error> {
+        let query = "SELECT 1 FROM uploads WHERE required_by = ?1 AND relays IS NOT NULL
+                     UNION ALL SELECT 1 FROM uploads WHERE required_by <= ?2 AND relays IS NOT NULL";
+        Ok(self.tables.has_row(query, (topic.0, LINK_TOPIC.0))?
+            || self.has_deferred_invitations(topic)?)
+    }
+
+    fn has_deferred_invitations(&self, topic: Topic) -> Result<bool, Error> {
+        let deferred = DeferredEvents::new(self.tables);
+        Ok(deferred.has_queued_invitations(topic)? || deferred.has_withheld_invitations(topic)?)
     }
 
     fn list_receipts(&self, operation: i64) -> Result<Receipts, Error> {
