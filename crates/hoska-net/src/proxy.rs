@@ -1,7 +1,7 @@
 //! Tunnels through the HTTP proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except to `NO_PROXY`.
 
-use std::io;
 use std::sync::LazyLock;
+use std::{env, io};
 
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use tokio::io::AsyncWriteExt;
@@ -11,13 +11,38 @@ use tungstenite::handshake::machine::TryParse;
 use crate::tcp;
 use crate::websocket::TunnelStream;
 
-static MATCHER: LazyLock<Matcher> = LazyLock::new(Matcher::from_env);
+static MATCHER: LazyLock<Result<Matcher, String>> = LazyLock::new(build_matcher);
 
 pub(crate) struct Proxy(Intercept);
 
 /// Returns the proxy for HTTPS to `address`, which has the form `host:port`.
-pub(crate) fn find_proxy(address: &str) -> Option<Proxy> {
-    MATCHER.intercept(&format!("https://{address}").parse().ok()?).map(Proxy)
+pub(crate) fn find_proxy(address: &str) -> io::Result<Option<Proxy>> {
+    let matcher = MATCHER.as_ref().map_err(|message| io::Error::other(message.clone()))?;
+    let uri = format!("https://{address}").parse().map_err(io::Error::other)?;
+    Ok(matcher.intercept(&uri).map(Proxy))
+}
+
+/// `Matcher::from_env` would ignore an invalid URL. The error omits it, because it has a password.
+fn build_matcher() -> Result<Matcher, String> {
+    let proxy = read_first_variable(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
+    let (name, url) = proxy.unwrap_or_default();
+    let (_, exceptions) = read_first_variable(&["NO_PROXY", "no_proxy"]).unwrap_or_default();
+    // Users type `DOMAIN\user` and the spaces of a password literally.
+    let url = url.trim().replace('\\', "%5C").replace(' ', "%20");
+    Matcher::builder().https(url).no(exceptions).build_strict().map_err(|_| {
+        format!(
+            "{name} is invalid; expected http://[USER:PASSWORD@]HOST:PORT, with percent-encoded \
+             USER and PASSWORD"
+        )
+    })
+}
+
+/// Returns the name and the value of the first of `names` that is set and not empty.
+fn read_first_variable(names: &[&'static str]) -> Option<(&'static str, String)> {
+    names.iter().find_map(|&name| {
+        let value = env::var_os(name).filter(|value| !value.is_empty())?;
+        Some((name, value.to_string_lossy().into_owned()))
+    })
 }
 
 impl Proxy {

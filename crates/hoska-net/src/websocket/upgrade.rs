@@ -24,7 +24,7 @@ const REFUSAL: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\n
 pub async fn connect(url: &str) -> io::Result<TunnelStream> {
     let (address, is_secure) = parse_websocket_url(url).map_err(io::Error::other)?;
     let request = url.into_client_request().map_err(io::Error::other)?;
-    let proxy = is_secure.then(|| proxy::find_proxy(&address)).flatten();
+    let proxy = if is_secure { proxy::find_proxy(&address)? } else { None };
     let mut stream = TunnelStream::new(match &proxy {
         Some(proxy) => proxy.connect(&address).await?,
         None => tcp::connect(&address).await?,

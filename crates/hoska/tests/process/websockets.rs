@@ -2,11 +2,13 @@
 //! tests, which need `openssl`, `nginx` and `tinyproxy`.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use hoska::process::{ChildProcess, DeviceProcess};
 use hoska_relay::config::{CertificateFiles, RelayConfig};
 use hoska_relay::files::{read_key, write_json};
@@ -73,6 +75,38 @@ fn device_uses_websockets_where_connections_are_refused_or_get_no_answer() {
 
     fixture.kill_relays(&[fixture.find_relay_index(carol.wait_for_edge())]);
     exchange_messages(&alice, &carol);
+}
+
+#[test]
+fn proxy_gets_a_domain_user_and_a_password_with_spaces() {
+    let fixture = Fixture::start(2);
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let proxy_url = format!(" http://RELIEF\\amina:open sesame@{} ", proxy.local_addr().unwrap());
+    let get_url = |index| format!("wss://{}", reserve_address(index));
+    let variables = [("HTTPS_PROXY", &*proxy_url)];
+    let _device = start_filtered_device(&fixture, "bob", reserve_address, get_url, &variables);
+    let mut socket = None;
+    wait_until("the device connects to the proxy", || {
+        socket = proxy.accept().ok();
+        socket.is_some()
+    });
+    let lines = BufReader::new(socket.unwrap().0).lines().map(Result::unwrap);
+    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    let credentials = BASE64.encode("RELIEF\\amina:open sesame");
+    assert!(head.contains(&format!("Proxy-Authorization: Basic {credentials}")), "{head:?}");
+}
+
+#[test]
+fn invalid_proxy_is_reported_without_its_password() {
+    let fixture = Fixture::start(2);
+    let proxy_url = format!("http://amina:sesame<>@{}", reserve_address(0));
+    let get_url = |index| format!("wss://{}", reserve_address(index));
+    let variables = [("HTTPS_PROXY", &*proxy_url)];
+    let device = start_filtered_device(&fixture, "bob", reserve_address, get_url, &variables);
+    let get_error = || device.get_connectivity().unwrap().last_error.unwrap_or_default();
+    wait_until("the error names the variable", || get_error().contains("HTTPS_PROXY is invalid"));
+    assert!(!get_error().contains("sesame"), "{}", get_error());
 }
 
 #[test]
