@@ -44,7 +44,10 @@ struct GroupStatus {
 pub fn parse_user(text: &str) -> Result<UserId, Error> {
     let parse_contact = || text.parse::<Contact>().map(|contact| contact.log.user_id());
     hoska_device::text::parse_value(text).or_else(|_| parse_contact()).map_err(|error| {
-        Error::invalid_argument(format!("USER must be a whole user ID or a contact: {error}"))
+        Error::invalid_argument(format!(
+            "USER must be a whole user ID or a contact; `hoska group show GROUP --json` has each \
+             member's `user_id`, of 64 hexadecimal digits (as a contact: {error})"
+        ))
     })
 }
 
@@ -77,7 +80,10 @@ pub fn print_status(operator: &Operator, user_id: UserId, output: Output) -> Res
         + status.valid_credentials.len()
         + status.groups.iter().filter(|group| group.state.is_pending()).count();
     let message = match pending_count {
-        0 if status.groups.is_empty() => "no device has reported a group of this user".to_owned(),
+        0 if status.groups.is_empty() => {
+            "no device has reported a group of this user; check that USER is not a device ID"
+                .to_owned()
+        }
         0 => return Ok(()),
         count => format!("pending steps of the off-boarding: {count}"),
     };
