@@ -92,8 +92,13 @@ class Relay:
 
 class Network:
     def __init__(
-        self, environment: Environment, relay_count: int = 3, binary: str | None = None
+        self,
+        environment: Environment,
+        relay_count: int = 3,
+        binary: str | None = None,
+        zone_count: int | None = None,
     ) -> None:
+        self.zone_count = zone_count
         self.environment, self.binary = environment, binary or environment.binary
         self.directory = environment.allocate_path("network")
         self.relays: list[Relay] = []
@@ -115,7 +120,9 @@ class Network:
         """Provision `count` relays. They are not started."""
         metrics_ports = {f"127.0.0.1:{allocate_port()}": allocate_port() for _ in range(count)}
         specifications = [
-            f"{address},metrics=127.0.0.1:{port}" for address, port in metrics_ports.items()
+            f"{address},metrics=127.0.0.1:{port}"
+            + (f",zone=zone{index % self.zone_count}" if self.zone_count else "")
+            for index, (address, port) in enumerate(metrics_ports.items(), len(self.relays))
         ]
         descriptions = json.loads(self.run(command, *specifications, "--json").stdout)["relays"]
         relays = [
