@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 
 use clap::{Parser, Subcommand};
 
-use self::release::Release;
+use self::release::{RELEASE_NUMBER, Release};
 
 /// Builds Hoska's installable web app. It needs clang, esbuild and Rust's wasm32-unknown-unknown target.
 #[derive(Parser)]
+#[command(version)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -56,7 +57,8 @@ fn main() -> anyhow::Result<()> {
 fn write_app(output_directory: &Path, is_debug: bool) -> anyhow::Result<()> {
     let release = Release::assemble(module::build_module(is_debug)?)?;
     release.write_files(output_directory, !is_debug)?;
-    println!("Wrote version {} to {}", release.version, output_directory.display());
+    let (version, directory) = (release.version, output_directory.display());
+    println!("Wrote Hoska {RELEASE_NUMBER} ({version}) to {directory}");
     Ok(())
 }
 

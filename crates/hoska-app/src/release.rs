@@ -26,6 +26,7 @@ const ROOT_FILES: [(&str, &str); 6] = [
     ("app", PAGE),
     ("app", SERVICE_WORKER),
 ];
+pub const RELEASE_NUMBER: &str = env!("CARGO_PKG_VERSION");
 const VERSION_LENGTH: usize = 8;
 
 pub struct Release {
@@ -44,7 +45,7 @@ impl Release {
         let hashes = serde_json::to_vec(&[&code, &files].map(compute_hashes))?;
         let version = hex::encode(&digest::digest(&SHA256, &hashes).as_ref()[..VERSION_LENGTH]);
         let page = String::from_utf8_lossy(&files[PAGE]).replace("VERSION", &version);
-        files.insert(PAGE.to_owned(), page.into());
+        files.insert(PAGE.to_owned(), page.replace("RELEASE_NUMBER", RELEASE_NUMBER).into());
         files.extend(add_prefix(&version, code));
 
         let script = files.remove(SERVICE_WORKER).unwrap_or_default();

@@ -22,3 +22,9 @@ mod transfer;
 mod types;
 
 uniffi::setup_scaffolding!("hoska");
+
+/// Returns the release of this library, as `hoska --version` prints it.
+#[uniffi::export]
+pub fn get_version() -> String {
+    env!("CARGO_PKG_VERSION").to_owned()
+}

@@ -4,10 +4,12 @@ import asyncio
 import random
 import re
 import socket
+import tomllib
 
 import hoska
 
 from support import (
+    REPOSITORY,
     TIMEOUT_SECONDS,
     HoskaError,
     NetworkTestCase,
@@ -24,6 +26,10 @@ async def copy_events(source: hoska.Device, target: hoska.Device) -> None:
 
 
 class BindingsTest(NetworkTestCase):
+    def test_version_is_that_of_the_workspace(self) -> None:
+        manifest = tomllib.loads((REPOSITORY / "Cargo.toml").read_text())
+        self.assertEqual(hoska.get_version(), manifest["workspace"]["package"]["version"])
+
     async def test_urgent_message_is_saved_delivered_and_answered(self) -> None:
         amina, bao = self.create_device("Amina"), self.create_device("Bao")
         group_id = await create_group(amina, bao)
