@@ -30,7 +30,7 @@ So no erasure is final. Relays keep their copies, and a device fetches what it h
 
 ## Erasure
 
-A retraction hides its target at once. An admin's does no more, because erasing on an authority that turned out void lost another user's message. After the author's, an idle device prunes the message, its edits and the chunks of its file to their headers, as `hoska delete` does, so the sync digests do not change.
+A retraction hides its target at once. An admin's at first did no more, because erasing on an authority that turned out void lost another user's message; [that has changed](#erasing-on-evidence). An idle device prunes the message, its edits and the chunks of its file to their headers, as `hoska delete` does, so the sync digests do not change.
 It waits until relays have them. A small remainder keeps the author, time and position in the chain, for cutoffs and the display order.
 
 In a network with retention, devices have the only copies of old messages, which a stolen phone could retract. There a device erases only what is younger than 7 days and than half of the period.
@@ -41,3 +41,27 @@ An index of replies would slow every catch-up, so one pass over the later feed f
 An export omits what is erased, so a device that has only imported sees a gap in the chain where an edit was, until it connects.
 
 An edit erases nothing, because a later mark of that edit brings the earlier text back.
+
+## Erasing on evidence
+
+An erased message whose retraction stopped counting was treated as a damaged event: requested, and left out of pages. So an offline device showed no trace of it
+(`clients/erased_message_vanishes_when_its_author_is_excluded`). Hiding instead of erasing had avoided that for admins, who then could not remove a patient's name from anybody's disk.
+
+| Option | Counterexample |
+|---|---|
+| Never erase | A retracted text stays on every phone that is later stolen. |
+| Erase after a fixed delay | A partition outlasts any delay, and the text stays for all of it. |
+| Erase only on final evidence | None exists. An admin removes the retractor in an offline export, and the provisional cutoff marks a retraction that relays have saved. A former admin can backdate an exclusion at any time. |
+| Erase at once, and keep a row | A stolen admin's phone, already removed at the relays, reaches a member who is offline. That member erases the whole conversation, and cannot read it until it connects. |
+| Erase once relays show that the retraction stands, and keep a row | Chosen, for authors and admins alike. |
+
+The evidence is that the device has caught up with the group's control events at relays, has no unsaved import there and no key that may hide an exclusion, and that its own retraction is saved.
+The retractor must be live or have a final cutoff. The final cutoff of a later exclusion covers what is saved, so such a retraction normally counts for good. A fresh round per retraction would close a race of milliseconds,
+in which the device is connected and fetches the message again anyway. It would also delay the next send of every member, so there is none.
+
+What can still undo it is an exclusion that relays lacked: a provisional cutoff until its final one, a final one that was not uploaded, a promotion by an admin who was excluded concurrently, or a backdated one.
+The message then keeps its row, position, unread state and alarm, with `is_content_missing`. Only the presence of the content depends on the arrival order, and the request removes that difference.
+A void promotion marks no event, so each change of a group reviews what is erased for admins who have one. Waiting for a read could outlast the retention period.
+
+The content is lost, visibly, if every relay has also lost or expired it. A retraction that counts only after a ratification hides its target and erases nothing, since no table records that it once did not count.
+No store or event format changed.

@@ -266,6 +266,7 @@ struct Message {
     has_urgent_mark: bool,
     edit: Option<Correction>,
     retraction: Option<Correction>,
+    is_content_missing: bool,
 }
 
 #[uniffi::remote(Enum)]

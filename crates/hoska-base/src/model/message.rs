@@ -80,8 +80,8 @@ pub struct Message {
     pub author_name: String,
     /// The author's device.
     pub author_device_id: DeviceId,
-    /// The text after any `edit`. `None` after a `retraction`, and for a type of content that this
-    /// release does not know.
+    /// The text after any `edit`. `None` after a `retraction`, with `is_content_missing`, and for a
+    /// type of content that this release does not know.
     pub text: Option<String>,
     /// The message that this one replies to.
     pub parent: Option<EventId>,
@@ -118,6 +118,10 @@ pub struct Message {
     /// The retraction that has removed `text`, `location` and `attachment`.
     #[serde(default)]
     pub retraction: Option<Correction>,
+    /// The device has erased `text`, `location` and `attachment` for a retraction that no longer
+    /// counts. It has requested them, and the feed has a `flagged` entry when they arrive.
+    #[serde(default)]
+    pub is_content_missing: bool,
 }
 
 /// An edit or retraction that counts.

@@ -25,7 +25,7 @@ impl Engine {
     }
 
     /// Hides the text, location and file of a message from all readers, whose devices then erase
-    /// them if the caller is its author. It needs the author or, except in a direct conversation, an admin.
+    /// them. It needs the author or, except in a direct conversation, an admin.
     pub fn retract_message(
         &mut self,
         group_id: GroupId,

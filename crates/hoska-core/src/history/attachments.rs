@@ -7,7 +7,7 @@ use hoska_group::{Attachment, Content};
 use hoska_store::reserve::Priority;
 use hoska_wire::{EventId, Topic};
 
-use crate::history::corrections;
+use crate::history::corrections::{self, Effect};
 use crate::history::draft_identity::DraftIdentity;
 use crate::history::{duplicates, retention, stored};
 use crate::transaction::Transaction;
@@ -54,9 +54,11 @@ pub fn read_attachment(
     requests_chunks: bool,
 ) -> Result<AttachmentContent, Error> {
     let message = stored::get_stored_message(transaction, topic, id)?;
-    if corrections::is_retracted(transaction, &message)? {
+    let effect = corrections::find_effect(transaction, &message)?;
+    if effect.as_ref().is_some_and(Effect::is_retraction) {
         return Err(Error::from_unknown_id("attachment of retracted message", id));
     }
+    corrections::check_content(&message, effect.as_ref())?;
     let mut downloads = Vec::new();
     for manifest in list_manifests(transaction, topic, id)? {
         match list_missing_chunks(transaction, id, &manifest)? {

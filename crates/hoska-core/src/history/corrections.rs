@@ -22,7 +22,7 @@ pub struct Effect {
     user: UserId,
     /// `None` if it was deleted with its conversation before its target arrived.
     pub event: Option<StoredMessage>,
-    /// The text of an edit, or `None` for a retraction.
+    /// The text of an edit, which is empty if that is erased, or `None` for a retraction.
     pub text: Option<String>,
 }
 
@@ -105,20 +105,22 @@ pub fn is_retracted(transaction: &mut Transaction, message: &StoredMessage) -> R
     Ok(find_effect(transaction, message)?.is_some_and(|effect| effect.is_retraction()))
 }
 
-/// Returns a retraction of `message` that counts, or else its last edit. If a retraction has stopped
-/// counting, what it has erased is reported as damaged, and so is fetched again.
-pub fn find_effect(
-    transaction: &mut Transaction,
-    message: &StoredMessage,
-) -> Result<Option<Effect>, Error> {
-    let effect = select_effect(transaction, message)?;
-    if message.erased.is_some() && !effect.as_ref().is_some_and(Effect::is_retraction) {
-        return Err(Error::DamagedEvent(message.envelope.id()));
+/// Returns the erased event, `message` or its edit, that is needed again because no retraction counts.
+pub fn find_missing_event(message: &StoredMessage, effect: Option<&Effect>) -> Option<EventId> {
+    if effect.is_some_and(Effect::is_retraction) {
+        return None;
     }
-    Ok(effect)
+    let mut events = [message].into_iter().chain(effect.and_then(|it| it.event.as_ref()));
+    events.find(|event| event.erased.is_some()).map(|event| event.envelope.id())
 }
 
-fn select_effect(
+/// Fails with [`Error::DamagedEvent`], which requests the event, if [`find_missing_event`] has one.
+pub fn check_content(message: &StoredMessage, effect: Option<&Effect>) -> Result<(), Error> {
+    find_missing_event(message, effect).map_or(Ok(()), |id| Err(Error::DamagedEvent(id)))
+}
+
+/// Returns a retraction of `message` that counts, or else its last edit.
+pub fn find_effect(
     transaction: &mut Transaction,
     message: &StoredMessage,
 ) -> Result<Option<Effect>, Error> {
@@ -139,12 +141,10 @@ fn select_effect(
             false => stored::find_message(transaction, topic, target)?,
         };
         let target_key = &copy.as_ref().unwrap_or(message).key;
-        if !is_retraction && event.erased.is_some() {
-            return Err(Error::DamagedEvent(id));
-        }
         if !is_retraction {
             // Only the last edit is opened, so that invalid ones cannot multiply the cost of a read.
             let text = match &event.body.content {
+                _ if event.erased.is_some() => Some(String::new()),
                 Content::Correction(edit) => edit.open_edit(&target_key.content_key),
                 _ => None,
             };

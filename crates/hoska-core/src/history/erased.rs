@@ -1,6 +1,7 @@
 //! The table `erased_messages`: what remains of a retracted message, and of its edits.
 
 use hoska_base::Error;
+use hoska_base::model::UserId;
 use hoska_gate::Tables;
 use hoska_group::{Content, Correction, Message, OperationId};
 use hoska_store::decode;
@@ -108,6 +109,16 @@ impl<'a> ErasedMessages<'a> {
     pub fn list_erased_ids(&self, target: EventId) -> Result<Vec<EventId>, Error> {
         let query = "SELECT id FROM erased_messages WHERE target = ?";
         Ok(self.tables.query_all(query, [target.0], |row| row.get(0).map(EventId))?)
+    }
+
+    /// Lists each admin who has retracted something that is erased in `topic`, with that target.
+    pub fn list_admin_retractions(&self, topic: Topic) -> Result<Vec<(UserId, EventId)>, Error> {
+        let query = "SELECT DISTINCT user, target FROM erased_messages
+                     CROSS JOIN corrections USING (target, topic)
+                     WHERE topic = ? AND is_admin AND is_retraction ORDER BY user";
+        Ok(self
+            .tables
+            .query_all(query, [topic.0], |row| Ok((UserId(row.get(0)?), EventId(row.get(1)?))))?)
     }
 
     /// Returns whether `parent` is erased.

@@ -1,24 +1,27 @@
-//! Erases what authors retract, in bounded steps. See `journal/corrections.md`.
+//! Erases what authors and admins retract, in bounded steps. See `journal/corrections.md`.
 //!
-//! Erasing prunes an event, as a deletion does. A message is pruned only if relays have it and no
-//! reply depends on it, and is fetched again if a reply arrives or its retraction stops counting.
+//! Erasing prunes an event, as a deletion does. A message is pruned only if relays have it, they
+//! show that its retraction stands, and no reply depends on it. It is fetched again if a reply
+//! arrives or that retraction stops counting after all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hoska_base::Error;
 use hoska_base::model::{MAX_PAGE_LENGTH, Sequence};
 use hoska_gate::Change;
-use hoska_group::Content;
+use hoska_group::{Content, Group, SyncProgress};
 use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use crate::events::buckets::MESSAGE_CLASSES;
 use crate::events::records::{parse_envelope, prune_entry};
 use crate::history::correction_table::Corrections;
+use crate::history::corrections::Effect;
 use crate::history::draft_identity::DraftIdentity;
 use crate::history::early_marks::{self, EarlyMark};
 use crate::history::erased::{Erased, ErasedMessages};
 use crate::history::stored::StoredMessage;
 use crate::history::{attachments, corrections, scan, stored};
+use crate::permits::blockers;
 use crate::transaction::Transaction;
 
 /// The retracted messages that share one search for replies.
@@ -164,11 +167,25 @@ pub fn restore_message(transaction: &mut Transaction, envelope: &Envelope) -> Re
     Ok(if is_retracted { Ok(()) } else { transaction.gate.record_flag(id) }?)
 }
 
+/// Has the messages reviewed that are erased for an admin of `group` whose grant may be void. Unlike
+/// an exclusion, that marks no retraction.
+pub fn queue_void_retractions(transaction: &Transaction, group: &Group) -> Result<(), Error> {
+    let retractions = ErasedMessages::new(*transaction.gate).list_admin_retractions(group.id())?;
+    for rows in retractions.chunk_by(|first, second| first.0 == second.0) {
+        if group.has_void_admin_grant(rows[0].0) {
+            let corrections = Corrections::new(*transaction.gate);
+            rows.iter().try_for_each(|&(_, id)| corrections.queue_erasure(group.id(), id))?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the message `id` with its retraction, if one counts.
 fn find_retracted_message(
     transaction: &mut Transaction,
     topic: Topic,
     id: EventId,
-) -> Result<Option<StoredMessage>, Error> {
+) -> Result<Option<(StoredMessage, Effect)>, Error> {
     let mut find = || {
         let message = stored::find_message(transaction, topic, id)?;
         let Some(message) = message
@@ -176,12 +193,37 @@ fn find_retracted_message(
         else {
             return Ok(None);
         };
-        Ok(corrections::is_retracted(transaction, &message)?.then_some(message))
+        let effect = corrections::find_effect(transaction, &message)?;
+        Ok(effect.filter(Effect::is_retraction).map(|retraction| (message, retraction)))
     };
     match find() {
         Err(Error::DamagedEvent(_)) => Ok(None),
         result => result,
     }
+}
+
+/// Returns whether the device has caught up with the exclusions that relays have, and none of them can
+/// still mark `retraction`. Once relays have that, the final cutoff of a later exclusion covers it.
+fn is_retraction_confirmed(
+    transaction: &mut Transaction,
+    topic: Topic,
+    retraction: &Effect,
+) -> Result<bool, Error> {
+    // A former member learns of no further exclusion.
+    if !transaction.groups.is_live_in(topic)? {
+        return Ok(transaction.freshness.is_connected());
+    }
+    if transaction.freshness.get_sync_progress(topic) == SyncProgress::FilesOnly
+        || transaction.gate.get_counts().pending > 0
+        || blockers::find_blocker(transaction, topic)?.is_some()
+    {
+        return Ok(false);
+    }
+    let Some(author) = retraction.event.as_ref().map(|it| it.author.author) else { return Ok(true) };
+    let group = transaction.groups.get_joined_group(topic)?;
+    let cutoffs = group.find_cutoffs(author);
+    Ok(group.is_live(author)
+        || (!cutoffs.is_empty() && cutoffs.iter().all(|cutoff| !cutoff.is_provisional)))
 }
 
 /// Erases up to `max_chunk_count` chunks of the file of `target`, or ends its pending erasure if
@@ -193,7 +235,7 @@ fn review_target(
     max_chunk_count: usize,
     retention_seconds: Option<u32>,
 ) -> Result<Review, Error> {
-    let Some(message) = find_retracted_message(transaction, topic, target)? else {
+    let Some((message, retraction)) = find_retracted_message(transaction, topic, target)? else {
         for id in ErasedMessages::new(*transaction.gate).list_erased_ids(target)? {
             if stored::find_message(transaction, topic, id)?.is_some() {
                 transaction.gate.request_payload(id, topic)?;
@@ -207,18 +249,16 @@ fn review_target(
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
     };
-    // An admin's authority can turn out void, so its retraction only hides.
-    let author = message.author.author.user;
-    let candidates = Corrections::new(*transaction.gate).list_candidates(topic, target, author)?;
-    let is_by_author = candidates.iter().any(|it| it.is_retraction && it.user == author);
     // Devices have the only copies of what relays have expired, and a thief could retract it all.
     let age_seconds =
         transaction.environment.get_unix_seconds().abs_diff(message.body.sent_at_seconds);
-    if !is_by_author
-        || retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2))
+    if retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2))
     {
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
+    }
+    if !is_retraction_confirmed(transaction, topic, &retraction)? {
+        return Ok(Review::Waiting);
     }
     let mut chunk_ids = BTreeSet::new();
     if matches!(message.body.content, Content::Attachment(_)) {
@@ -228,7 +268,7 @@ fn review_target(
     let edit_ids =
         Corrections::new(*transaction.gate).list_edits(target, message.author.author.user)?;
     let unsaved_ids = transaction.uploads.list_ids()?;
-    if chunk_ids.iter().chain(&edit_ids).chain([&target]).any(|id| unsaved_ids.contains(id)) {
+    if chunk_ids.iter().chain(&edit_ids).chain([&target, &retraction.id]).any(|id| unsaved_ids.contains(id)) {
         return Ok(Review::Waiting);
     }
     if erase_chunks(transaction, &message, &chunk_ids, max_chunk_count)? {

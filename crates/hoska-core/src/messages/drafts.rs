@@ -61,7 +61,7 @@ fn find_parent_key(transaction: &Transaction, topic: Topic, id: EventId) -> Resu
     // Nobody may have the parent anymore, without which no relay or device takes the reply.
     if ErasedMessages::new(*transaction.gate).find_remainder(id)?.is_some() {
         return Err(Error::NotPermitted(
-            "the parent message is retracted; send it as no reply".into(),
+            "a retraction has erased the parent message; send it as no reply".into(),
         ));
     }
     let is_applied = matches!(

@@ -117,11 +117,14 @@ pub fn build_message(
 }
 
 fn build_message_with_gap(
-    transaction: &Transaction,
+    transaction: &mut Transaction,
     stored: StoredMessage,
     effect: Option<Effect>,
     follows_gap: bool,
 ) -> Result<Message, Error> {
+    let missing_id = corrections::find_missing_event(&stored, effect.as_ref());
+    transaction.damaged_ids.extend(missing_id);
+    let is_content_missing = missing_id.is_some();
     let (id, own) = (stored.envelope.id(), transaction.profile.get_author());
     let source = receipts::get_source(&stored, effect.as_ref());
     let (source_id, is_source_own) = (source.envelope.id(), Some(source.author.author) == own);
@@ -155,7 +158,7 @@ fn build_message_with_gap(
     let StoredMessage { sequence, envelope, key, author, body, may_be_marked, .. } = stored;
     let member = key.view.view.find_member(author.author.user);
     let (text, location, attachment) = match body.content {
-        _ if retraction.is_some() => (None, None, None),
+        _ if retraction.is_some() || is_content_missing => (None, None, None),
         Content::Text(text) => (Some(text), None, None),
         Content::Location(location) => {
             let (latitude, longitude) =
@@ -175,7 +178,7 @@ fn build_message_with_gap(
         author_user_id: author.author.user,
         author_name: member.map(|member| member.name.to_string()).unwrap_or_default(),
         author_device_id: author.author.device,
-        text: replacement.or(text),
+        text: replacement.filter(|_| !is_content_missing).or(text),
         parent: envelope.header().dependencies.first().copied(),
         after_removal: may_be_marked && duplicates::is_after_removal(transaction, id)?,
         sealed_unsynced,
@@ -191,5 +194,6 @@ fn build_message_with_gap(
         has_urgent_mark,
         edit,
         retraction,
+        is_content_missing,
     })
 }

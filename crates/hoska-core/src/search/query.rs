@@ -9,7 +9,7 @@ use hoska_group::{Content, Correction};
 use hoska_input::text::{SearchTerms, fold_text};
 use hoska_wire::{EventId, Topic};
 
-use crate::history::corrections::{find_edited_message, find_effect};
+use crate::history::corrections::{check_content, find_edited_message, find_effect};
 use crate::history::scan::{MAX_STEP_BYTES, MAX_STEP_LENGTH, Scanned, scan_entries};
 use crate::history::{deletions, marks, stored};
 use crate::messages::pages::{self, MAX_PAGE_BYTES};
@@ -165,7 +165,7 @@ impl MessageSearch {
     ) -> Result<(), Error> {
         let found = match target {
             Some(target) => find_edited_message(transaction, topic, (id, target))?
-                .map(|(message, effect)| (message, effect.text)),
+                .map(|(message, effect)| (message, Some(effect))),
             None if marks::is_hidden_duplicate(transaction, id)? => None,
             None => match stored::find_message(transaction, topic, id)? {
                 Some(message) if find_effect(transaction, &message)?.is_none() => {
@@ -174,7 +174,9 @@ impl MessageSearch {
                 _ => None,
             },
         };
-        let Some((message, replacement)) = found else { return Ok(()) };
+        let Some((message, effect)) = found else { return Ok(()) };
+        check_content(&message, effect.as_ref())?;
+        let replacement = effect.and_then(|effect| effect.text);
         let text = build_searched_text(&message.body.content, replacement.as_deref());
         if self.terms.is_match(&fold_text(&text))
             && !deletions::is_deleted_group(transaction, topic)?

@@ -13,7 +13,7 @@ use hoska_wire::Envelope;
 
 use crate::groups::state::EpochRange;
 use crate::groups::unopened_events;
-use crate::history::{acknowledgments, deletions, late};
+use crate::history::{acknowledgments, deletions, erasure, late};
 use crate::logs::{delegation, known_logs, labels, own_log, sibling_inbox, unchecked_exclusions};
 use crate::notices;
 use crate::permits::reverted_removals::record_creator_removals;
@@ -42,6 +42,7 @@ pub fn update_changed_groups(transaction: &mut Transaction) -> Result<(), Error>
         let is_new = transaction.groups.find_epoch_range(topic)?.is_none();
         update_standing(transaction, &group)?;
         late::track_late_authors(transaction, &group)?;
+        erasure::queue_void_retractions(transaction, &group)?;
         acknowledgments::resolve_acknowledgments(transaction, topic)?;
         if is_new && transaction.groups.find_epoch_range(topic)?.is_some() {
             notices::list_notices(transaction, topic)?

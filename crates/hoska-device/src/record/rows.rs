@@ -30,7 +30,8 @@ impl Row {
                 let time = format_time(it.sent_at_ms, offset);
                 format!("Retracted {time} by {}", format_user(it.user_id, &it.name))
             }),
-            (message.text.is_none() && message.retraction.is_none())
+            message.is_content_missing.then(|| "Erased for a retraction that no longer counts".into()),
+            (message.text.is_none() && message.retraction.is_none() && !message.is_content_missing)
                 .then(|| "Needs a newer version of Hoska".into()),
             message.after_removal.then(|| "May have been sent after the author's removal".into()),
             message.follows_gap.then(|| "An earlier message of this author is missing".into()),

@@ -51,6 +51,19 @@ fn supply_requested_events(peer: &mut Peer, events: &[Envelope]) {
     peer.finish_idle_work();
 }
 
+fn sync_and_erase(peer: &mut Peer, group: GroupId) {
+    peer.mark_synced(group);
+    peer.finish_idle_work();
+}
+
+/// Lists whether each message lacks its content. Such a message has no text and no retraction.
+fn list_missing_flags(peer: &mut Peer, group: GroupId) -> Vec<bool> {
+    let messages = peer.get_messages(group);
+    let mut missing = messages.iter().filter(|it| it.is_content_missing);
+    assert!(missing.all(|it| it.text.is_none() && it.retraction.is_none()));
+    Vec::from_iter(messages.iter().map(|it| it.is_content_missing))
+}
+
 #[test]
 fn dismissed_correction_never_shows_the_old_text_again() {
     let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
@@ -155,14 +168,16 @@ fn corrections_after_a_removal_do_not_count_in_either_order() {
     bao.edit_message(group, own_id, "forged".into()).unwrap();
 
     cleo.pull(&mut bao);
-    cleo.finish_idle_work();
+    sync_and_erase(&mut cleo, group);
     assert_eq!(cleo.get_texts(group), ["forged"]);
     let events = ana.export();
     let (others, erased) = withhold(events.clone(), erased_id);
-    assert!(!has_ciphertext(&cleo, &erased));
-    assert!(has_ciphertext(&cleo, &withhold(events.clone(), alarm_id).1), "an admin only hides");
+    let (others, alarm) = withhold(others, alarm_id);
+    assert!(!has_ciphertext(&cleo, &erased) && !has_ciphertext(&cleo, &alarm));
     cleo.deliver(others);
     cleo.finish_idle_work();
+    assert_eq!(list_missing_flags(&mut cleo, group), [true, false, true]);
+    assert_eq!(cleo.list_urgent_messages(None, 9).unwrap().messages[0].message.event_id, alarm_id);
     supply_requested_events(&mut cleo, &events);
     ana.pull(&mut bao);
     assert_eq!(list_urgent_texts(&mut cleo, group), ["evacuate"]);
@@ -170,6 +185,55 @@ fn corrections_after_a_removal_do_not_count_in_either_order() {
         assert_eq!(peer.get_texts(group), ["evacuate", "on duty", "at the dam"]);
         assert_eq!((peer.search("duty").len(), peer.search("forged").len()), (1, 0));
     }
+}
+
+#[test]
+fn nothing_is_erased_until_relays_show_that_the_retraction_stands() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    let id = bao.send_text(group, "at the dam");
+    [&mut ana, &mut cleo].into_iter().for_each(|peer| peer.pull(&mut bao));
+    let message = withhold(ana.export(), id).1;
+    bao.retract_message(group, id).unwrap();
+    cleo.pull(&mut bao);
+    cleo.finish_idle_work();
+    assert!(has_ciphertext(&cleo, &message), "the device may lack an exclusion that relays have");
+
+    ana.pull(&mut bao);
+    ana.remove(group, &mut bao);
+    cleo.pull(&mut ana);
+    sync_and_erase(&mut cleo, group);
+    assert!(cleo.get_message(group, id).unwrap().retraction.is_some());
+    assert!(has_ciphertext(&cleo, &message), "the cutoff is provisional");
+
+    ana.finish_sync(group);
+    cleo.pull(&mut ana);
+    sync_and_erase(&mut cleo, group);
+    assert!(!has_ciphertext(&cleo, &message));
+}
+
+#[test]
+fn void_promotion_requests_what_its_retractions_have_erased() {
+    let ([mut ana, mut bao, mut cleo, mut dev], group) =
+        create_members(["ana", "bao", "cleo", "dev"]);
+    ana.set_role(group, bao.get_user_id(), Role::Admin).unwrap();
+    let [plain_id, answered_id] = ["plain", "14"].map(|text| ana.send_text(group, text));
+    ana.edit_message(group, answered_id, "41".into()).unwrap();
+    ana.send(group, NewMessage { parent: Some(answered_id), ..build_message("reply") });
+    let events = ana.export();
+    bao.deliver(events.clone());
+    bao.set_role(group, cleo.get_user_id(), Role::Admin).unwrap();
+    cleo.pull(&mut bao);
+    [plain_id, answered_id].into_iter().for_each(|id| _ = cleo.retract_message(group, id).unwrap());
+    dev.pull(&mut cleo);
+    sync_and_erase(&mut dev, group);
+
+    ana.set_role(group, bao.get_user_id(), Role::Member).unwrap();
+    dev.deliver(ana.export().into_iter().filter(|it| !events.contains(it)).collect());
+    dev.finish_idle_work();
+    assert_eq!(list_missing_flags(&mut dev.open_snapshot("copy"), group), [true, true, false]);
+    // No read has requested them.
+    supply_requested_events(&mut dev, &events);
+    assert_eq!(dev.get_texts(group), ["plain", "41", "reply"]);
 }
 
 #[test]
@@ -207,7 +271,7 @@ fn retraction_erases_the_file_from_the_store() {
     ana.retract_message(group, id).unwrap();
     bao.pull(&mut ana);
     let mut bao = bao.restart("restarted");
-    [&mut ana, &mut bao].into_iter().for_each(|peer| peer.finish_idle_work());
+    [&mut ana, &mut bao].into_iter().for_each(|peer| sync_and_erase(peer, group));
     assert!(!has_chunk(&bao) && bao.get_store_size().unwrap() < 1 << 20);
     assert!(matches!(bao.read_attachment(group, id), Err(Error::NotFound { .. })));
     assert_eq!(bao.get_message(group, id).unwrap().attachment, None);
@@ -226,7 +290,7 @@ fn chunk_that_is_in_transit_during_a_retraction_is_erased() {
     bao.read_attachment(group, id).unwrap();
     ana.retract_message(group, id).unwrap();
     bao.deliver(withhold(ana.export(), chunk.id()).0);
-    bao.finish_idle_work();
+    sync_and_erase(&mut bao, group);
 
     supply_requested_events(&mut bao, std::slice::from_ref(&chunk));
     assert!(bao.list_missing_events(&mut Default::default(), 1).unwrap().is_empty());
@@ -248,7 +312,7 @@ fn message_that_relays_may_expire_is_hidden_but_not_erased() {
         let mut reader =
             Peer::open_with_environment(bao.open_snapshot("copy").close(), environment);
         reader.pull(&mut ana);
-        reader.finish_idle_work();
+        sync_and_erase(&mut reader, group);
         assert_eq!(reader.get_message(group, id).unwrap().text, None);
         assert_eq!(has_ciphertext(&reader, &message), is_kept);
     }
@@ -293,7 +357,7 @@ fn text_is_erased_in_any_order_unless_a_reply_needs_it() {
     let edit_id = ana.get_operation(operation_id).unwrap().event_id.unwrap();
     let [secret, answered, late, edit] =
         [ids[0], ids[1], ids[2], edit_id].map(|id| withhold(events.clone(), id).1);
-    ana.finish_idle_work();
+    sync_and_erase(&mut ana, group);
     assert!(has_ciphertext(&ana, &secret), "no relay has it yet");
 
     for seed in 0..6 {
@@ -301,7 +365,7 @@ fn text_is_erased_in_any_order_unless_a_reply_needs_it() {
         events.shuffle(&mut StdRng::seed_from_u64(seed));
         for event in events.iter().chain(&events) {
             reader.deliver(vec![event.clone()]);
-            reader.finish_idle_work();
+            sync_and_erase(&mut reader, group);
         }
         let stored = [&secret, &edit, &late, &answered].map(|event| has_ciphertext(&reader, event));
         assert_eq!(stored, [false, false, false, true], "seed {seed}");
@@ -371,7 +435,7 @@ fn random_corrections_converge_in_any_arrival_order() {
             events.shuffle(rng);
             for batch in events.chunks(batch_length) {
                 reader.deliver(batch.to_vec());
-                reader.finish_idle_work();
+                sync_and_erase(&mut reader, group);
             }
             supply_requested_events(&mut reader, &events);
             let messages = reader.get_messages(group);

@@ -217,6 +217,11 @@ impl Group {
         Evaluation::new(&self.change_log, &changes, &[]).is_event_void(id)
     }
 
+    /// Returns true if the rules void any grant of the admin role to `user`.
+    pub fn has_void_admin_grant(&self, user: UserId) -> bool {
+        Evaluation::new(&self.change_log, &self.collect_changes(), &[]).has_void_admin_grant(user)
+    }
+
     /// Returns true if both events are applied and `later` is `earlier` or causally follows it.
     pub fn follows(&self, later: EventId, earlier: EventId) -> bool {
         let indices = self.dag.find_index(earlier).zip(self.dag.find_index(later));

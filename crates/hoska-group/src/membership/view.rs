@@ -110,6 +110,10 @@ impl Evaluation<'_> {
         self.change_log.change_indices.get(&id).is_some_and(|&change| self.is_void(change))
     }
 
+    pub(crate) fn has_void_admin_grant(&mut self, user: UserId) -> bool {
+        self.iter_grants(user).any(|grant| grant.role == Role::Admin && self.is_void(grant.change))
+    }
+
     pub(super) fn is_closed(&mut self) -> bool {
         let (change_log, past) = (self.change_log, self.past);
         change_log.closures.iter().any(|&change| past.contains(change) && !self.is_void(change))

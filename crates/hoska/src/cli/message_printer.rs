@@ -91,8 +91,13 @@ impl<'a> MessagePrinter<'a> {
         if self.shows_group {
             heading += &format!(" in {}", names.group);
         }
-        let placeholder =
-            message.retraction.as_ref().map_or("(content of an unknown type)", |_| "");
+        let placeholder = match message.retraction {
+            Some(_) => "",
+            None if message.is_content_missing => {
+                "(erased for a retraction that no longer counts; requested again)"
+            }
+            None => "(content of an unknown type)",
+        };
         let text = message.text.as_deref().unwrap_or(placeholder);
         let is_provisional =
             names.provisionally_marked_device_ids.contains(&message.author_device_id);

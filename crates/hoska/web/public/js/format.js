@@ -95,8 +95,10 @@ export function formatAccuracy({ accuracy_meters }) {
  * One line for a quotation or the list of conversations.
  * @param {Message} message
  */
-export function summarizeMessage({ after_removal, text, attachment, location, retraction }) {
+export function summarizeMessage(message) {
+  const { after_removal, text, attachment, location, retraction, is_content_missing } = message;
   if (retraction) return "Retracted message";
+  if (is_content_missing) return "Erased message, requested again";
   if (after_removal) return "Message sent after removal";
   if (text) return text.slice(0, 200);
   if (attachment) return attachment.name;

@@ -97,6 +97,7 @@
  * @property {boolean} has_urgent_mark
  * @property {Correction | null} edit
  * @property {Correction | null} retraction
+ * @property {boolean} is_content_missing It was erased for a retraction that no longer counts.
  */
 
 /** @typedef {{event_id: string, sequence: number, user_id: string, name: string, sent_at_ms: number, operation_id: string | null}} Correction */

@@ -81,9 +81,7 @@ function confirmRetraction(store, message) {
   };
   const text =
     "Members see that you have retracted it, and no longer its text or file. " +
-    (message.author_user_id === store.ownUserId
-      ? "Their devices erase it, but may keep it encrypted if it is old or has a reply. "
-      : "Their devices keep it encrypted, because only its author can erase it. ") +
+    "Their devices erase it, but may keep it encrypted if it is old or has a reply. " +
     "Somebody may have read or copied it already.";
   openConfirmation(
     { title: "Retract this message?", text, submitLabel: "Retract", submit },

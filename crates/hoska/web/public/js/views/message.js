@@ -41,6 +41,11 @@ import {
  * @property {(messages: Message[]) => void} expand
  */
 
+const MISSING_CONTENT_TEXT =
+  "This message was erased for a retraction that no longer counts. " +
+  "It returns when this device has fetched it again.";
+const UNKNOWN_CONTENT_TEXT = "This message needs a newer version of Hoska.";
+
 /** @type {Record<Operation["state"] | "delivered", [IconName, string, string]>} */
 const STATE_LABELS = {
   queued: ["clock", "Queued", "On this device until a relay is in reach"],
@@ -113,7 +118,7 @@ function renderMessage(row, actions) {
     retraction &&
       createBox("hint retraction", "Retracted by ", createText("", row.retractor ?? "")),
     text === null && !retraction
-      ? createBox("hint", "This message needs a newer version of Hoska.")
+      ? createBox("hint", message.is_content_missing ? MISSING_CONTENT_TEXT : UNKNOWN_CONTENT_TEXT)
       : text && createParagraph(text),
     progress?.error &&
       progress.state === "sealed" &&

@@ -200,7 +200,7 @@ export class RowBuilder {
       receipts: total && !isDirect ? { count: acknowledged_by.length, total } : null,
       download: this.#downloads.getDownload(message),
       isProvisional: this.#hasProvisionalMark(message),
-      canReply: canSend && !message.retraction,
+      canReply: canSend && !message.retraction && !message.is_content_missing,
       retractor: this.#formatRetractor(message),
     };
   }
