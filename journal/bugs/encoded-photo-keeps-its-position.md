@@ -22,3 +22,7 @@ The expected failure is `photo_in_a_compressed_stream_of_a_pdf_is_refused`.
 **Regression.** An independent tester (a model) found that a CSV file with the row `25880,4000,1000000` was refused: in hexadecimal, the GPS directory entry has only decimal digits.
 There it now counts only if the digits also have a TIFF header. Ending the digits at each separator was rejected, since it would miss a photo with separated bytes.
 Test: `tests/reproductions/clients/table_of_numbers_is_refused_as_a_photo`.
+
+**PDF streams, later.** Streams with `FlateDecode` or `ASCII85Decode` are now decoded and searched, also in an email. Only the first 256 KiB of an image count, because an encoded one has its metadata there, so a scan
+stays below the limit. Only signatures count, since pixels can start like any format. An unreadable stream is not refused: many ordinary forms are encrypted with an empty password. Those, the other filters,
+and a compressed PDF that is attached to a PDF are left. The test above passes, and the expected failure is `photo_in_an_encrypted_pdf_is_refused`.

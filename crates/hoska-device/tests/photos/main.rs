@@ -411,12 +411,78 @@ fn corrupt_photo_neither_panics_nor_grows() {
     }
 }
 
-/// An expected failure: a documented limit.
+fn compress(content: impl Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut encoder = flate2::read::ZlibEncoder::new(content, flate2::Compression::fast());
+    encoder.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+/// Pads `content` with zeros to whole groups.
+fn encode_ascii85(content: &[u8]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for group in [content, &[0; 3]].concat().as_chunks().0 {
+        match u32::from_be_bytes(*group) {
+            0 => text.extend(b"z\r\n"),
+            value => text.extend((0..5).rev().map(|it| (value / 85u32.pow(it) % 85) as u8 + b'!')),
+        }
+    }
+    [&text[..], b"~>"].concat()
+}
+
+/// Returns a PDF file with a page's stream, and one with `dictionary` and `content`.
+fn build_document(dictionary: &str, content: &[u8]) -> Vec<u8> {
+    let build_object = |dictionary: &str, content: &[u8]| {
+        let start = format!("1 0 obj\n<< {dictionary} >>\nstream\r\n");
+        [start.as_bytes(), content, b"\nendstream\nendobj\n"].concat()
+    };
+    let page = build_object("/Filter /FlateDecode", &compress(&b"BT (Water) Tj ET"[..]));
+    [&b"%PDF-1.7\n"[..], &page, &build_object(dictionary, content)].concat()
+}
+
+/// Returns `content` in a PDF file with each supported list of filters.
+fn build_documents(subtype: &str, content: &[u8]) -> [Vec<u8>; 3] {
+    [
+        ("/FlateDecode", compress(content)),
+        ("/ASCII85Decode", encode_ascii85(content)),
+        ("/ASCII85Decode /FlateDecode", encode_ascii85(&compress(content))),
+    ]
+    .map(|(filters, it)| build_document(&format!("/Subtype {subtype} /Filter [{filters}]"), &it))
+}
+
+#[test]
+fn photo_in_a_compressed_stream_of_a_pdf_is_refused() {
+    let attached_files = FIXTURE_NAMES.map(|name| [vec![7; 1 << 20], read_fixture(name)].concat());
+    let streams = attached_files.into_iter().map(|it| ("/File", it)).chain([
+        ("/File", build_compressed_archive("word/media/image1.jpeg", &b""[..])),
+        ("/Image", read_fixture("photo.jpg")),
+    ]);
+    for (index, (subtype, content)) in streams.enumerate() {
+        for file in build_documents(subtype, &content) {
+            assert!(strip_metadata(&file).is_err(), "stream {index}");
+            assert!(strip_metadata(STANDARD.encode(file).as_bytes()).is_err(), "email {index}");
+        }
+    }
+}
+
+#[test]
+fn pdf_without_metadata_is_unchanged_up_to_the_limit_of_extracted_bytes() {
+    let pixels = compress(std::io::repeat(0xff).take(16 << 20));
+    let scan = build_document("/Subtype /Image /Filter /FlateDecode", &pixels).repeat(17);
+    let damaged = build_document("/Filter /FlateDecode", &pixels[..pixels.len() / 2]);
+    let pictures = build_documents("/Image", &read_fixture("stripped/photo.gif"));
+    for (index, file) in [scan, damaged].into_iter().chain(pictures).enumerate() {
+        assert!(strip_metadata(&file).unwrap() == file, "{index}");
+    }
+    assert!(strip_metadata(&build_document("/Filter /FlateDecode", &pixels).repeat(17)).is_err());
+}
+
+/// An expected failure: a documented limit. Many ordinary forms are encrypted, with an empty password.
 #[test]
 #[should_panic = "the position is sent"]
-fn photo_in_a_compressed_stream_of_a_pdf_is_refused() {
-    let (photo, mut file) = (read_fixture("photo.jpg"), b"%PDF-1.7\nstream\n".to_vec());
-    let mut encoder = flate2::read::ZlibEncoder::new(&photo[..], flate2::Compression::best());
-    encoder.read_to_end(&mut file).unwrap();
+fn photo_in_an_encrypted_pdf_is_refused() {
+    let ciphertext = Vec::from_iter(read_fixture("photo.jpg").iter().map(|byte| !byte));
+    let document = build_document("/Subtype /Image /Filter /DCTDecode", &ciphertext);
+    let file = [&document[..], b"trailer\n<< /Encrypt 2 0 R >>\n"].concat();
     assert!(strip_metadata(&file).is_err(), "the position is sent");
 }

@@ -7,6 +7,8 @@ use base64::engine::general_purpose::STANDARD;
 use flate2::bufread::DeflateDecoder;
 use memchr::memmem;
 
+use super::pdf;
+
 /// The GPS directory entry of any TIFF structure, in each byte order.
 const GPS_ENTRY_SIGNATURES: [&[u8]; 2] = [b"\x25\x88\x04\0\x01\0\0\0", b"\x88\x25\0\x04\0\0\0\x01"];
 /// The header of a TIFF structure, and its variants in ORF, RW2 and JPEG XR.
@@ -48,7 +50,7 @@ const ZIP_ENTRY_SIGNATURE: &[u8] = b"PK\x03\x04";
 const ZIP_DIRECTORY_SIGNATURE: &[u8] = b"PK\x01\x02";
 const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06\0\0\0\0";
 const ZIP_HEADER_SIZE: usize = 30;
-/// A file whose ZIP entries have more bytes than this in total is refused.
+/// A file whose ZIP entries and PDF streams have more bytes than this in total is refused.
 const MAX_EXTRACTED_SIZE: u64 = 256 << 20;
 /// An entry is searched in windows, which overlap by more than an encoded signature or entry name.
 const WINDOW_SIZE: u64 = 1 << 20;
@@ -65,10 +67,10 @@ pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
         Some("contains a photo or video")
     } else if is_opaque_archive(bytes)
         || bytes.starts_with(ZIP_ENTRY_SIGNATURE) && !has_only_plain_entries(bytes)
-        || extractor.has_zip_media(bytes)
+        || extractor.has_compressed_media(bytes)
     {
         Some("has compressed parts that may be photos or videos")
-    } else if has_tar_media(bytes) || has_encoded_media(bytes, |it| extractor.has_zip_media(it)) {
+    } else if has_tar_media(bytes) || has_encoded_media(bytes, |it| extractor.has_compressed_media(it)) {
         Some("has parts that may be photos or videos")
     } else {
         None
@@ -94,12 +96,30 @@ fn has_nested_zip_media(bytes: &[u8]) -> bool {
     memmem::find(bytes, ZIP_END_SIGNATURE).is_some() && !has_only_plain_entries(bytes)
 }
 
-/// Searches the content of ZIP entries, whose names do not show an embedded or renamed photo.
+/// Searches the content of ZIP entries, whose names do not show an embedded or renamed photo, and
+/// of PDF streams.
 struct Extractor {
     remaining_size: u64,
 }
 
 impl Extractor {
+    fn has_compressed_media(&mut self, bytes: &[u8]) -> bool {
+        self.has_zip_media(bytes)
+            || pdf::has_stream_media(bytes, |content| self.check_stream(content).is_none())
+    }
+
+    /// Returns `None` if the readable part of a PDF stream has media. Most streams are pixels or fonts,
+    /// so their first bytes say nothing.
+    fn check_stream(&mut self, content: &mut dyn Read) -> Option<()> {
+        let read_window = |window: &mut Vec<u8>| {
+            _ = content.take(WINDOW_SIZE).read_to_end(window);
+            Some(())
+        };
+        self.check_windows(read_window, |window, _| {
+            has_metadata_signature(window) || has_nested_zip_media(window)
+        })
+    }
+
     /// Returns whether `bytes` has, at any offset, a ZIP file with an entry that has or can hide media.
     fn has_zip_media(&mut self, mut bytes: &[u8]) -> bool {
         if !bytes.starts_with(ZIP_ENTRY_SIGNATURE)
@@ -143,20 +163,36 @@ impl Extractor {
     /// Returns `None` if `content` has media or is unreadable. A generated thumbnail is an image, and
     /// is refused only with a position.
     fn check_plain_content(&mut self, mut content: impl Read, is_generated: bool) -> Option<()> {
+        let read_window = |window: &mut Vec<u8>| {
+            content.by_ref().take(WINDOW_SIZE).read_to_end(window).ok().map(drop)
+        };
+        self.check_windows(read_window, |window, is_start| {
+            if is_generated {
+                has_any_signature(window, &GPS_ENTRY_SIGNATURES)
+            } else {
+                is_start && (is_media_file(window) || window.starts_with(ZIP_ENTRY_SIGNATURE))
+                    || has_metadata_signature(window)
+                    || has_encoded_media(window, has_nested_zip_media)
+            }
+        })
+    }
+
+    /// Returns `None` if `read_window` does, at [`MAX_EXTRACTED_SIZE`], or if `is_media` is true for a
+    /// window. Its second argument is true for the first one.
+    fn check_windows(
+        &mut self,
+        mut read_window: impl FnMut(&mut Vec<u8>) -> Option<()>,
+        is_media: impl Fn(&[u8], bool) -> bool,
+    ) -> Option<()> {
         let mut window = Vec::new();
         loop {
-            let is_start = window.is_empty();
-            let size = content.by_ref().take(WINDOW_SIZE).read_to_end(&mut window).ok()? as u64;
+            let overlap = window.len();
+            read_window(&mut window)?;
+            let size = (window.len() - overlap) as u64;
             // The minimum bounds the number of entries.
             self.remaining_size =
                 self.remaining_size.checked_sub(size.max(WINDOW_OVERLAP as u64))?;
-            let has_media = if is_generated {
-                has_any_signature(&window, &GPS_ENTRY_SIGNATURES)
-            } else {
-                is_start && (is_media_file(&window) || window.starts_with(ZIP_ENTRY_SIGNATURE))
-                    || has_metadata_signature(&window)
-                    || has_encoded_media(&window, has_nested_zip_media)
-            };
+            let has_media = is_media(&window, overlap == 0);
             if has_media || size < WINDOW_SIZE {
                 return (!has_media).then_some(());
             }
@@ -184,8 +220,8 @@ fn has_tar_media(bytes: &[u8]) -> bool {
 
 /// Reads all Base64 digits of `bytes` as one stream, and then all hexadecimal ones. Trying each
 /// alignment finds an encoded file without knowing where it starts or how its lines are wrapped.
-fn has_encoded_media(bytes: &[u8], mut has_zip_media: impl FnMut(&[u8]) -> bool) -> bool {
-    let mut is_media = |decoded: &[u8]| has_metadata_signature(decoded) || has_zip_media(decoded);
+fn has_encoded_media(bytes: &[u8], mut has_inner_media: impl FnMut(&[u8]) -> bool) -> bool {
+    let mut is_media = |decoded: &[u8]| has_metadata_signature(decoded) || has_inner_media(decoded);
     let mut digits = collect_base64_digits(bytes);
     if iter_alignments(&digits, 4).flat_map(|it| STANDARD.decode(it)).any(|it| is_media(&it)) {
         return true;
@@ -196,7 +232,7 @@ fn has_encoded_media(bytes: &[u8], mut has_zip_media: impl FnMut(&[u8]) -> bool)
         has_any_signature(&decoded, &GPS_ENTRY_SIGNATURES)
             && has_any_signature(&decoded, &TIFF_HEADER_SIGNATURES)
             || has_any_signature(&decoded, &METADATA_SIGNATURES)
-            || has_zip_media(&decoded)
+            || has_inner_media(&decoded)
     })
 }
 

@@ -9,6 +9,7 @@ mod embedded;
 mod gif;
 mod heif;
 mod jpeg;
+mod pdf;
 mod tiff;
 mod tracks;
 
