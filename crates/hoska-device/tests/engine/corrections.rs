@@ -255,6 +255,38 @@ fn demotion_keeps_earlier_retractions_and_fails_queued_ones() {
     assert_eq!(ana.get_texts(group), ["second", "later"]);
 }
 
+/// An expected failure: a documented limit.
+#[test]
+#[should_panic = "the message is retracted"]
+fn retraction_that_a_demoted_admin_backdates_does_not_count() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    ana.set_role(group, bao.get_user_id(), Role::Admin).unwrap();
+    let id = ana.send_text(group, "evacuate");
+    bao.pull(&mut ana);
+    ana.set_role(group, bao.get_user_id(), Role::Member).unwrap();
+    ana.finish_sync(group);
+    bao.retract_message(group, id).unwrap();
+    ana.pull(&mut bao);
+    assert_eq!(ana.get_texts(group), ["evacuate"], "the message is retracted");
+}
+
+/// An expected failure: a documented limit.
+#[test]
+#[should_panic = "the text is lost"]
+fn text_that_relays_have_lost_returns_when_its_retraction_stops_counting() {
+    let ([mut ana, mut bao, mut cleo], group) = create_members(["ana", "bao", "cleo"]);
+    let id = bao.send_text(group, "at the dam");
+    ana.pull(&mut bao);
+    ana.remove(group, &mut bao);
+    let events = withhold(ana.export(), id).0;
+    bao.retract_message(group, id).unwrap();
+    cleo.pull(&mut bao);
+    sync_and_erase(&mut cleo, group);
+    cleo.deliver(events);
+    assert_eq!(cleo.get_message(group, id).unwrap().retraction, None);
+    assert_eq!(cleo.get_texts(group), ["at the dam"], "the text is lost");
+}
+
 #[test]
 fn retraction_erases_the_file_from_the_store() {
     let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);

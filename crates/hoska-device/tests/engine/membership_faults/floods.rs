@@ -217,3 +217,12 @@ fn removal_by_an_unknown_admin_binds_a_joiner_once_a_known_members_key_in_its_pa
     joiner.deliver(vec![key]);
     assert_eq!(joiner.get_group(group).unwrap().blocked_by, [alice.get_user_id()]);
 }
+
+/// An expected failure: a documented limit.
+#[test]
+#[should_panic = "the target reads it"]
+fn expired_removal_binds_a_joiner_although_nobody_supplies_it_again() {
+    let mut fixture = Fixture::new(MAX_HELD_COUNT);
+    fixture.deliver_history(&fixture.forge_events(2 * MAX_HELD_COUNT));
+    fixture.check_draft_waits();
+}

@@ -228,3 +228,20 @@ fn removal_marks_no_message_that_relays_have_deleted_without_a_record() {
     assert_eq!(carol.get_texts(group), ["expired"]);
     assert_eq!(carol.get_late_texts(group), NO_TEXTS, "the saved message is marked");
 }
+
+#[test]
+#[should_panic(expected = "the creator has returned")]
+fn creator_who_has_left_does_not_return_by_an_exported_revocation() {
+    let relay = &mut Relay::default();
+    let [mut phone, mut bob] = ["alice", "bob"].map(Peer::create_user);
+    let group = create_group(relay, &mut phone, &mut []);
+    add_member(relay, group, &mut phone, &mut bob, Role::Admin);
+    let mut laptop = link_device(relay, &mut phone, "laptop");
+    leave_group(&mut phone, group);
+    relay.connect(&mut [&mut phone, &mut bob]);
+    assert_eq!(bob.get_member_names(group), ["bob"]);
+    laptop.revoke_device(phone.get_device_id()).unwrap();
+    upload_export(relay, &mut laptop);
+    relay.connect(&mut [&mut bob]);
+    assert_eq!(bob.get_member_names(group), ["bob"], "the creator has returned");
+}

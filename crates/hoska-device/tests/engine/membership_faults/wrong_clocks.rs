@@ -299,3 +299,22 @@ fn removal_fails_the_earlier_addition_of_a_sibling_with_a_fast_clock() {
     relay.connect(&mut [&mut phone]);
     check_is_excluded(relay, group, &mut laptop, &mut dana);
 }
+
+/// An expected failure: a documented limit.
+#[test]
+#[should_panic = "the revoked device reads the message"]
+fn offline_reset_with_a_fast_clock_does_not_undo_the_later_revocation_of_a_kept_device() {
+    let (relay, clock) = (&mut Relay::default(), Clock::new());
+    let (group, recovery_key, [mut phone, mut laptop, mut bob]) =
+        create_devices(relay, &clock, 2 * HOUR);
+    let mut tablet = clock.restart(link_device(relay, &mut phone, "tablet"), 0);
+    phone.reset_devices(&recovery_key, &[laptop.get_device_id(), tablet.get_device_id()]).unwrap();
+    clock.advance(HOUR);
+    tablet.revoke_device(laptop.get_device_id()).unwrap();
+    relay.connect(&mut [&mut tablet, &mut bob]);
+    clock.advance(2 * HOUR);
+    relay.connect(&mut [&mut phone, &mut tablet, &mut bob]);
+    save_text(relay, group, &mut bob, "secret");
+    laptop.deliver(relay.envelopes.clone());
+    assert!(!has_text(&mut laptop, group, "secret"), "the revoked device reads the message");
+}
