@@ -70,3 +70,20 @@ Three more were read again and left as they are, because each remainder has a tw
 | Under `allow`, an addition is sealed after a lookup that no quorum could complete | The user has revoked nothing, and the group must grow in a partition. | `hold` refuses it. The lookup is repeated, and messages are `sealed_unsynced` meanwhile. |
 | A link request without a user is linked twice offline | It is unused. | `init --link --user`. See [the used request](bugs/used-link-request.md). |
 | An admin is lost between an addition and a key that had deferred its invitations, or its forwarded invitation is lost | The invitee is a revoked device, which an earlier invitation would have told of the group. | Any member invites after its turn, and no message is lost. |
+
+## A last reading before 0.3.0
+
+A model looked again for a safe fix of each expected failure that is a loss, a leak or a wrong answer. It fixed [erased messages](corrections.md#erasing-on-evidence) and [PDF streams](bugs/encoded-photo-keeps-its-position.md).
+For these scripts it built nothing.
+
+| Script | Idea | Counterexample |
+|---|---|---|
+| `earlier_removal_fails_a_later_addition` | Keep the drafts behind a failed addition until it is repeated | The removal was the later call and is intended. An urgent message then reaches nobody until its author looks. |
+| `repeated_removal_ends_a_later_addition` | Spare a grant that relays saved after the removal's call | Only the offline phone's clock dates that call. If it is slow, an earlier addition stands and its user reads. |
+| `forwarded_message_is_saved_without_its_invitations` | Report the import as unsaved | The forwarder cannot open the key, and a file without invitations equals one for members who have joined. |
+| `listed_relay_of_twelve_lacks_the_device_links`, `relays_that_sign_a_message_lack_an_earlier_link` | Let members repeat the link | It has the link token, which only the lost linking device and the lost replicas had. |
+| `creator_cannot_undo_leave` | Count a revocation with the recovery key | A creator who has really left has that key too, and it changes how stored events are judged. |
+| `recovered_device_raises_a_dismissed_alarm` | Treat shared read marks as dismissals | A thief sets those too, and reading is no dismissal. |
+| `slow_clock_leaves_late_messages_unmarked` | Ignore times that are older than the message's key | Keys have no time, and a slow clock before the removal gives the same bytes. Its saved alarm would be silenced. |
+| `reload_loses_the_original_of_a_photo` | Keep the original in the browser's storage | Its position would be on the disk outside the locked store, and a closed tab could not delete it. |
+| `snapshot_sends_a_draft_that_was_cancelled_offline` | Ask before sending any draft after a start | Every phone that restarts in a dead zone would stop sending. |

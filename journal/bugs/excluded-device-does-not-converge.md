@@ -1,6 +1,6 @@
 # A device's state does not converge after concurrent exclusions
 
-Rank 2. Status: open, not attempted. The causes are not traced, and may differ.
+Rank 2. Status: fixed later. The three scenarios are in `regressions`, and [another entry](revived-device-stays-pending.md) has two of the causes.
 
 **Found by** the simulator at `599d5aa`. Each scenario runs copies of a device from backups.
 

@@ -219,7 +219,9 @@ fn is_retraction_confirmed(
     {
         return Ok(false);
     }
-    let Some(author) = retraction.event.as_ref().map(|it| it.author.author) else { return Ok(true) };
+    let Some(author) = retraction.event.as_ref().map(|it| it.author.author) else {
+        return Ok(true);
+    };
     let group = transaction.groups.get_joined_group(topic)?;
     let cutoffs = group.find_cutoffs(author);
     Ok(group.is_live(author)
@@ -252,8 +254,7 @@ fn review_target(
     // Devices have the only copies of what relays have expired, and a thief could retract it all.
     let age_seconds =
         transaction.environment.get_unix_seconds().abs_diff(message.body.sent_at_seconds);
-    if retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2))
-    {
+    if retention_seconds.is_some_and(|it| age_seconds > MAX_AGE_SECONDS.min(u64::from(it) / 2)) {
         Corrections::new(*transaction.gate).finish_erasure(topic, target)?;
         return Ok(Review::Done);
     }
@@ -268,7 +269,12 @@ fn review_target(
     let edit_ids =
         Corrections::new(*transaction.gate).list_edits(target, message.author.author.user)?;
     let unsaved_ids = transaction.uploads.list_ids()?;
-    if chunk_ids.iter().chain(&edit_ids).chain([&target, &retraction.id]).any(|id| unsaved_ids.contains(id)) {
+    if chunk_ids
+        .iter()
+        .chain(&edit_ids)
+        .chain([&target, &retraction.id])
+        .any(|id| unsaved_ids.contains(id))
+    {
         return Ok(Review::Waiting);
     }
     if erase_chunks(transaction, &message, &chunk_ids, max_chunk_count)? {

@@ -20,7 +20,8 @@ pub fn forward_message(
     let original = pages::build_message(transaction, stored)?;
     // The copy would lose the mark that warns its readers.
     let Some(text) = original.text.filter(|_| !original.after_removal) else {
-        let reason = "is retracted or missing, needs a later release, or may follow its author's removal";
+        let reason =
+            "is retracted or missing, needs a later release, or may follow its author's removal";
         return Err(Error::NotPermitted(format!("message {id} {reason}")));
     };
     let mut file = None;

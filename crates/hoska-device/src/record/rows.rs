@@ -30,7 +30,9 @@ impl Row {
                 let time = format_time(it.sent_at_ms, offset);
                 format!("Retracted {time} by {}", format_user(it.user_id, &it.name))
             }),
-            message.is_content_missing.then(|| "Erased for a retraction that no longer counts".into()),
+            message
+                .is_content_missing
+                .then(|| "Erased for a retraction that no longer counts".into()),
             (message.text.is_none() && message.retraction.is_none() && !message.is_content_missing)
                 .then(|| "Needs a newer version of Hoska".into()),
             message.after_removal.then(|| "May have been sent after the author's removal".into()),

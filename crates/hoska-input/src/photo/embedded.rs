@@ -70,7 +70,9 @@ pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
         || extractor.has_compressed_media(bytes)
     {
         Some("has compressed parts that may be photos or videos")
-    } else if has_tar_media(bytes) || has_encoded_media(bytes, |it| extractor.has_compressed_media(it)) {
+    } else if has_tar_media(bytes)
+        || has_encoded_media(bytes, |it| extractor.has_compressed_media(it))
+    {
         Some("has parts that may be photos or videos")
     } else {
         None

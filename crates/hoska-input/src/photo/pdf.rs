@@ -12,7 +12,10 @@ const MAX_IMAGE_PREFIX_SIZE: u64 = 256 << 10;
 
 /// Returns whether `has_media` is true for the decoded content of any stream. Reading that fails
 /// where it is damaged or encrypted.
-pub(super) fn has_stream_media(bytes: &[u8], mut has_media: impl FnMut(&mut dyn Read) -> bool) -> bool {
+pub(super) fn has_stream_media(
+    bytes: &[u8],
+    mut has_media: impl FnMut(&mut dyn Read) -> bool,
+) -> bool {
     let Some(start) = memmem::find(bytes, b"%PDF-") else { return false };
     let (mut rest, keyword) = (&bytes[start..], memmem::Finder::new(b"stream"));
     while let Some(offset) = keyword.find(rest) {

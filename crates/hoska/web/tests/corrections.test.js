@@ -10,6 +10,7 @@ import {
   waitUntilVisible,
 } from "./support/actions.js";
 import { testEachScreen } from "./support/fixture.js";
+import { waitUntil } from "./support/processes.js";
 
 testEachScreen("a search finds any script, and jumps to its hit", async (fixture) => {
   const { amina, bao, groupId } = await fixture.startConnectedGroup();
@@ -83,6 +84,44 @@ testEachScreen("the urgent bar follows an edit, and an admin retracts", async (f
   await author.getByText("Retracted by the admin Amina").waitFor();
   await findRow(author, "On my way").getByText("Retracted message").waitFor();
   assert.equal(await author.getByText("School Road").count(), 0);
+});
+
+testEachScreen("an erased message keeps its row when its retraction is void", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const carlos = await fixture.startDevice("Carlos");
+  const { contact } = await carlos.getIdentity();
+  await amina.call("POST", `groups/${groupId}/members`, { contacts: [contact] });
+  await waitUntil("Bao knows Carlos", async () => {
+    return (await bao.call("GET", `groups/${groupId}`)).members.length === 3;
+  });
+  await waitUntil("Carlos has joined", async () => {
+    return (await carlos.call("GET", "groups")).groups[0]?.is_member;
+  });
+  await bao.sendMessage(groupId, { text: "The bridge is closed", urgent: true });
+  await amina.waitForUnreadCount(groupId, 1);
+  await amina.restart({ isOffline: true });
+  await amina.removeMember(groupId, bao);
+  const [{ event_id }] = await amina.listMessages(groupId);
+  const removalLines = await amina.exportLines();
+  await carlos.waitForUnreadCount(groupId, 1);
+  const storedLines = await carlos.exportLines();
+  await bao.call("POST", `groups/${groupId}/messages/${event_id}/retract`);
+  const erasedLine = await waitUntil("Carlos has erased the message", async () => {
+    const lines = await carlos.exportLines();
+    return storedLines.find((line) => removalLines.includes(line) && !lines.includes(line));
+  });
+
+  await carlos.restart({ isOffline: true });
+  await carlos.importLines(removalLines.filter((line) => line !== erasedLine));
+  const page = await openConversationPage(fixture, carlos);
+  await page.getByText("erased for a retraction that no longer counts").waitFor();
+  await page.locator(".urgent-bar").getByText("Erased message").waitFor();
+  await page.close();
+  await carlos.restart({ isOffline: false });
+  await waitUntil("relays have supplied it", async () =>
+    (await carlos.exportLines()).includes(erasedLine),
+  );
+  assert.equal((await carlos.listMessages(groupId))[0].text, "The bridge is closed");
 });
 
 testEachScreen("the buttons beside a long message are on the screen", async (fixture) => {
