@@ -8,7 +8,8 @@ use bytes::Bytes;
 use hoska_wire::coverage::Coverage;
 use hoska_wire::directory_transfer::DirectoryPage;
 use hoska_wire::frame::{
-    EnvelopeBatch, Receipt, RelayFrame, RelayPrefix, Replica, ReplicaVersion, RequestId,
+    ComparisonPurpose, EnvelopeBatch, Receipt, RelayFrame, RelayPrefix, Replica, ReplicaVersion,
+    RequestId,
 };
 use hoska_wire::query::Query;
 use hoska_wire::{
@@ -174,8 +175,15 @@ pub(crate) struct DeviceQuery {
     pub query: Query,
     /// The highest version that the device has from a checkpoint, or 0.
     pub known_version: u32,
+    pub purpose: ComparisonPurpose,
     /// What the shard has reserved for the answer.
     pub cost: usize,
+}
+
+impl DeviceQuery {
+    pub fn is_for_draft(&self) -> bool {
+        self.purpose == ComparisonPurpose::Draft
+    }
 }
 
 pub(crate) enum ShardInput {
@@ -270,6 +278,8 @@ pub(crate) enum ReplicaInput {
         serial: u64,
     },
     Eligibility(Box<Eligibility>),
+    /// The primary partitions that this relay is still copying from every primary replica that it reaches.
+    StalePartitions(Box<PartitionSet>),
     LinkUp(Peer),
     LinkDown(RelayId),
     ActiveFallbackReplicas(ActiveFallbackReplicas),
@@ -301,6 +311,7 @@ pub(crate) enum ReadJob {
         wrap_hint: WrapHint,
         query: Query,
         coverage: Coverage,
+        is_for_draft: bool,
     },
     /// With the most bytes of a page of events.
     Pull(PeerRequest, PullRequest, PullPriority, u32),

@@ -1,7 +1,8 @@
 //! What a relay reports to Prometheus. `docs/operations.md` says which values need attention.
 
 use hoska_wire::RelayId;
-use hoska_wire::frame::Refusal;
+use hoska_wire::frame::{ComparisonPurpose, Refusal};
+use hoska_wire::query::Query;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -9,6 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::admin::RelayStatus;
+use crate::message::DeviceQuery;
 
 /// Defines [`Metrics`], using each field's comment as its help text.
 macro_rules! define_metrics {
@@ -70,6 +72,12 @@ define_metrics! {
     resyncs: Counter = Counter::default(),
     /// Checkpoints sent to subscriptions because a replica differs from the live stream.
     checkpoints: Counter = Counter::default(),
+    /// Queries of devices. A `draft` is a comparison for a draft without a lease.
+    queries: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// Events that members have uploaded because a replica lacked them.
+    uploaded_repairs: Counter = Counter::default(),
+    /// Requests of other relays for digests, IDs or events.
+    served_pulls: Counter = Counter::default(),
     /// Connections of relays that were refused because they have another protocol version.
     incompatible_links: Counter = Counter::default(),
     /// Times that another relay fell silent or lost its link.
@@ -136,6 +144,19 @@ fn build_refusal_counters() -> Family<[(&'static str, &'static str); 1], Counter
 }
 
 impl Metrics {
+    pub fn count_query(&self, query: &DeviceQuery) {
+        let kind = match (&query.query, query.purpose) {
+            (Query::Compare(_), ComparisonPurpose::CatchUp) => "comparison",
+            (Query::Compare(_), ComparisonPurpose::Draft) => "draft",
+            (Query::Compare(_), ComparisonPurpose::Repetition) => "repetition",
+            (Query::Read { .. } | Query::Fetch { .. }, _) => "page",
+            (Query::List { .. } | Query::ListExpired { .. } | Query::ListTombstones(_), _) => {
+                "list"
+            }
+        };
+        self.queries.get_or_create(&[("kind", kind)]).inc();
+    }
+
     pub fn count_refusal(&self, refusal: &Refusal) {
         let reason = match refusal {
             Refusal::MissingDependencies(_) => "missing_dependencies",

@@ -67,6 +67,8 @@ pub(crate) enum PeerFrame {
         wrap_hint: WrapHint,
         query: Query,
         requester: Requester,
+        /// See [`hoska_wire::frame::ComparisonPurpose::Draft`].
+        is_for_draft: bool,
     },
     Broadcast {
         topic: Topic,
@@ -333,6 +335,8 @@ pub(crate) enum ReplicationStream {
     Recent,
     /// What the sender stores of the partitions that the receiver is a replica of, once per link.
     Scan,
+    /// What changed while the link was down. The scan covers it too, but may reach it much later.
+    Missed,
 }
 
 /// A part of a topic.

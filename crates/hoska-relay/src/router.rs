@@ -198,14 +198,14 @@ impl Router {
                     is_repair,
                 )
             }
-            PeerFrame::Query { request_id, topic, wrap_hint, query, requester } => {
+            PeerFrame::Query { request_id, topic, wrap_hint, query, requester, is_for_draft } => {
                 // After a pause of the process, a query can precede the tick that notices silent links.
                 if now >= self.next_tick {
                     replica.apply_time(io, now);
                     replica.update_status(io, now);
                 }
                 let request = PeerRequest { peer, request_id, topic };
-                replica.serve_query(io, request, requester, wrap_hint, query, now)
+                replica.serve_query(io, request, (requester, is_for_draft), wrap_hint, query, now)
             }
             PeerFrame::Pull { request_id, topic, request, priority } => replica.serve_pull(
                 io,

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hoska_wire::frame::{
-    DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode, to_relay_prefix,
+    ComparisonPurpose, DeviceFrame, Handle, RequestId, Subscription, SubscriptionMode,
+    to_relay_prefix,
 };
 use hoska_wire::query::Query;
 use hoska_wire::{Epoch, Topic, WrapHint};
@@ -141,6 +142,7 @@ impl QuerySink for (&mut Links, &Subscriptions, &mut BTreeMap<ConnectionId, Sess
         topic: Topic,
         wrap_hint: WrapHint,
         query: Query,
+        purpose: ComparisonPurpose,
     ) -> RequestId {
         let (links, subscriptions, sessions) = self;
         let handle =
@@ -166,6 +168,7 @@ impl QuerySink for (&mut Links, &Subscriptions, &mut BTreeMap<ConnectionId, Sess
             handle,
             replica,
             known_version,
+            purpose,
             ranges,
         })
     }

@@ -143,6 +143,8 @@ pub enum DeviceFrame {
         /// The highest version of the subscription's checkpoints since its last gap, or 0. If that is
         /// current, the relay does not repeat the checkpoint.
         known_version: u32,
+        /// Why the device compares.
+        purpose: ComparisonPurpose,
         /// The fingerprint is `None` if the device has no event in the range.
         ranges: Vec<(Range, Option<Fingerprint>)>,
     },
@@ -325,6 +327,18 @@ pub struct Subscription {
     pub topic: Topic,
     /// Selects the wraps of delivered key events.
     pub wrap_hint: WrapHint,
+}
+
+/// Why a device sends a [`DeviceFrame::Compare`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ComparisonPurpose {
+    /// The device may lack events.
+    CatchUp,
+    /// A draft waits for the answer, so the query overtakes the others.
+    Draft,
+    /// The subscription has caught up, and the device only asks whether the replica is complete now.
+    /// It has had every checkpoint since, so the relay repeats none.
+    Repetition,
 }
 
 /// Selects the relay that answers a query.

@@ -149,6 +149,7 @@ mod tests {
             let query = DeviceQuery {
                 requester: (&hoska_wire::signature::PublicKey([0; 32])).into(),
                 known_version: 0,
+                purpose: hoska_wire::frame::ComparisonPurpose::CatchUp,
                 client,
                 request_id,
                 topic: Topic([0; 32]),

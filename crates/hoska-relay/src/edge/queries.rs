@@ -1,19 +1,24 @@
 //! Forwards a device's queries as its connection, the shard's memory and the uplink have room.
 
+use std::collections::VecDeque;
+
 use hoska_wire::frame::{Refusal, RelayFrame, Replica, to_relay_prefix};
-use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, Query};
+use hoska_wire::query::{MAX_COMPARE_RANGES, MAX_LISTED_IDS, MAX_PAGE_BYTES, Query};
 
 use super::Shard;
 use super::page_queue::assign_rank;
 use super::requests::to_limit_error;
 use super::session::{Phase, RequestState, Session};
-use crate::cost::get_query_cost;
+use super::turns::Lane;
+use crate::cost::{COST_PER_READ, get_query_cost};
 use crate::endpoint::{ConnectionKey, Time};
 use crate::message::{DeviceQuery, RouterInput};
 use crate::refusal::OVERLOADED;
 
 /// A connection's further queries wait while its answers may occupy this much memory.
 pub(super) const QUERY_WINDOW: usize = 1 << 20;
+/// The further memory for the comparisons of drafts, beyond the page that fills the window.
+const DRAFT_WINDOW: usize = MAX_PAGE_BYTES as usize + 8 * COST_PER_READ;
 const MAX_QUEUED_QUERIES: usize = 4096;
 const MAX_QUEUED_QUERIES_LENGTH: usize = 1 << 20;
 /// A shard refuses queries above this much memory, and reduces their page size above half of it.
@@ -24,6 +29,7 @@ impl Shard {
     /// Queues or refuses a query whose frame had `length` bytes.
     pub(super) fn accept_query(&mut self, query: DeviceQuery, length: usize, now: Time) {
         let (connection, request_id) = (query.client.connection, query.request_id);
+        self.context.metrics.count_query(&query);
         let Some(session) = self.sessions.get_mut(connection) else { return };
         match session.requests.queue_query(query, length) {
             Ok(()) => self.dispatch_requests(connection, now),
@@ -31,13 +37,19 @@ impl Shard {
         }
     }
 
-    /// Passes on the next query of `connection`, and returns false if none is ready.
-    pub(super) fn dispatch_query(&mut self, connection: ConnectionKey, now: Time) -> bool {
-        let Some(session) = self.sessions.get_mut(connection).filter(|it| it.has_ready_query())
+    /// Passes on the next query of `connection` in `lane`, and returns false if none is ready.
+    pub(super) fn dispatch_query(
+        &mut self,
+        connection: ConnectionKey,
+        lane: Lane,
+        now: Time,
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(connection).filter(|it| it.has_ready_query(lane))
         else {
             return false;
         };
-        let Some((mut query, length)) = session.requests.queued_queries.pop_front() else {
+        let queue = &mut session.requests.queued_queries[lane as usize];
+        let Some((mut query, length)) = queue.pop_front() else {
             return false;
         };
         session.requests.queued_queries_length -= length;
@@ -123,10 +135,11 @@ impl Shard {
 }
 
 impl Session {
-    /// Returns true if a query is queued, and the connection has room for its answer.
-    pub(super) fn has_ready_query(&self) -> bool {
-        !self.requests.queued_queries.is_empty()
-            && self.requests.query_cost + self.outbox.answers_length() < QUERY_WINDOW
+    /// Returns true if a query is queued in `lane`, and the connection has room for its answer.
+    pub(super) fn has_ready_query(&self, lane: Lane) -> bool {
+        let window = QUERY_WINDOW + if lane == Lane::Draft { DRAFT_WINDOW } else { 0 };
+        !self.requests.queued_queries[lane as usize].is_empty()
+            && self.requests.query_cost + self.outbox.answers_length() < window
     }
 }
 
@@ -141,13 +154,14 @@ impl RequestState {
             }
             _ => {}
         }
-        if self.queued_queries.len() >= MAX_QUEUED_QUERIES
+        if self.queued_queries.iter().map(VecDeque::len).sum::<usize>() >= MAX_QUEUED_QUERIES
             || self.queued_queries_length > MAX_QUEUED_QUERIES_LENGTH
         {
             return Err(OVERLOADED);
         }
         self.queued_queries_length += length;
-        self.queued_queries.push_back((query, length));
+        let lane = if query.is_for_draft() { Lane::Draft } else { Lane::Ordinary };
+        self.queued_queries[lane as usize].push_back((query, length));
         Ok(())
     }
 }

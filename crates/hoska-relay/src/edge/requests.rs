@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use hoska_wire::credential::MAX_PROOF_LENGTH;
 use hoska_wire::frame::{
-    DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal, RelayFrame,
-    Replica, RequestId,
+    ComparisonPurpose, DeviceFrame, EnvelopeBatch, MAX_BROADCAST_LENGTH, PROTOCOL_VERSION, Refusal,
+    RelayFrame, Replica, RequestId,
 };
 use hoska_wire::query::Query;
 use hoska_wire::signature::Signature;
@@ -130,11 +130,22 @@ impl Shard {
                     replica,
                     query,
                     known_version: 0,
+                    purpose: ComparisonPurpose::CatchUp,
                     cost: 0,
                 };
                 self.accept_query(query, length, now);
             }
-            (_, DeviceFrame::Compare { request_id, handle, replica, known_version, ranges }) => {
+            (
+                _,
+                DeviceFrame::Compare {
+                    request_id,
+                    handle,
+                    replica,
+                    known_version,
+                    purpose,
+                    ranges,
+                },
+            ) => {
                 let Some(&topic) = session.requests.subscriptions.get(&handle) else {
                     return Err(Refusal::Invalid(format!("handle {handle} is not subscribed")));
                 };
@@ -154,6 +165,7 @@ impl Shard {
                     replica: Replica::Exactly(replica),
                     query: Query::Compare(ranges.collect()),
                     known_version,
+                    purpose,
                     cost: 0,
                 };
                 self.accept_query(query, length, now);
@@ -320,6 +332,9 @@ impl Shard {
         let get_class = |envelope: &Envelope| envelope.header().class;
         let class = events.iter().map(get_class).max().unwrap_or(Class::Bulk);
         let cost = get_publish_cost(&encodings);
+        if is_repair {
+            self.context.metrics.uploaded_repairs.inc_by(events.len() as u64);
+        }
         requests.publish_cost += cost;
         requests.quota.lock().publish_cost += cost;
         let publish =

@@ -80,7 +80,8 @@ pub(super) struct RequestState {
     /// The cost of the queries that the router has.
     pub query_cost: usize,
     /// Queries that wait for earlier answers to be read, each with the length of its frame.
-    pub queued_queries: VecDeque<(DeviceQuery, usize)>,
+    /// Indexed by [`super::turns::Lane`].
+    pub queued_queries: [VecDeque<(DeviceQuery, usize)>; 2],
     pub queued_queries_length: usize,
     pub turn: TurnState,
     pub lease: Option<Box<LeaseState>>,
@@ -117,7 +118,7 @@ impl Session {
             quota: SharedQuota::default(),
             publish_cost: 0,
             query_cost: 0,
-            queued_queries: VecDeque::new(),
+            queued_queries: Default::default(),
             queued_queries_length: 0,
             turn: TurnState::new(now),
             lease: None,

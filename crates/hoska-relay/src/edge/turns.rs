@@ -3,6 +3,9 @@
 //! Waiting costs a relay nothing, unlike a refusal and its retry. Connections take turns by rank, which
 //! starts at the time of their opening and grows with each request. So a device that has been connected
 //! passes those that are joining, and these finish in order of arrival instead of all at the end.
+//!
+//! The comparisons that drafts wait for have a rank of their own, so they pass their connection's other
+//! requests and those of every other connection that is as old.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,18 +33,34 @@ const MIN_NOTICE_DURATION: Duration = Duration::from_secs(3);
 /// A notice is renewed this long before its end.
 const NOTICE_MARGIN: Duration = Duration::from_millis(750);
 
+/// The requests of a connection that share a rank.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    Draft,
+    Ordinary,
+}
+
+impl Lane {
+    const ALL: [Self; 2] = [Self::Draft, Self::Ordinary];
+
+    fn get_max_credit(self) -> Duration {
+        if self == Self::Draft { 2 * MAX_RANK_CREDIT } else { MAX_RANK_CREDIT }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Turns {
     /// By rank.
-    waiting_connections: BTreeSet<(Time, ConnectionKey)>,
+    waiting_connections: BTreeSet<(Time, Lane, ConnectionKey)>,
     waiting_publishes: Admission<EDGE_CAPACITY>,
 }
 
 /// The part of a session that concerns its turns.
 pub(super) struct TurnState {
-    rank: Time,
-    /// Since when the connection has waited for its turn.
-    wait_start: Option<Time>,
+    /// Indexed by [`Lane`].
+    ranks: [Time; 2],
+    /// Since when each lane has waited for its turn.
+    wait_starts: [Option<Time>; 2],
     publishes: VecDeque<DevicePublish>,
     /// When the last notice of an overload ends.
     notice_end_time: Time,
@@ -50,15 +69,16 @@ pub(super) struct TurnState {
 impl TurnState {
     pub fn new(now: Time) -> Self {
         Self {
-            rank: now,
-            wait_start: None,
+            ranks: [now; 2],
+            wait_starts: [None; 2],
             publishes: VecDeque::new(),
             notice_end_time: Time::ZERO,
         }
     }
 
     fn get_wait(&self, now: Time) -> Duration {
-        self.wait_start.map_or(Duration::ZERO, |start| now.saturating_sub(start))
+        let start = self.wait_starts.iter().flatten().min();
+        start.map_or(Duration::ZERO, |start| now.saturating_sub(*start))
     }
 
     /// Notices last longer as the wait grows, so that they cost few writes and end soon after it.
@@ -76,7 +96,9 @@ impl TurnState {
 
 impl Turns {
     pub fn remove_connection(&mut self, connection: ConnectionKey, state: &TurnState) {
-        self.waiting_connections.remove(&(state.rank, connection));
+        for lane in Lane::ALL {
+            self.waiting_connections.remove(&(state.ranks[lane as usize], lane, connection));
+        }
         for publish in &state.publishes {
             self.waiting_publishes.release(&publish.topic, publish.cost);
         }
@@ -136,12 +158,16 @@ impl Shard {
 
     fn request_turn(&mut self, connection: ConnectionKey, now: Time) {
         let Some(session) = self.sessions.get_mut(connection) else { return };
-        let has_query = session.has_ready_query();
-        let state = &mut session.requests.turn;
-        if state.wait_start.is_none() && (has_query || !state.publishes.is_empty()) {
-            state.rank = state.rank.max(now.saturating_sub(MAX_RANK_CREDIT));
-            state.wait_start = Some(now);
-            self.turns.waiting_connections.insert((state.rank, connection));
+        for lane in Lane::ALL {
+            let has_query = session.has_ready_query(lane);
+            let state = &mut session.requests.turn;
+            let has_publish = lane == Lane::Ordinary && !state.publishes.is_empty();
+            if state.wait_starts[lane as usize].is_none() && (has_query || has_publish) {
+                let rank = &mut state.ranks[lane as usize];
+                *rank = now.saturating_sub(lane.get_max_credit()).max(*rank);
+                state.wait_starts[lane as usize] = Some(now);
+                self.turns.waiting_connections.insert((*rank, lane, connection));
+            }
         }
     }
 
@@ -149,19 +175,20 @@ impl Shard {
     /// because a device takes the answer to a later query for a sign that they have been forwarded.
     fn serve_turns(&mut self, now: Time) {
         while self.window.has_room()
-            && let Some((_, connection)) = self.turns.waiting_connections.pop_first()
+            && let Some((_, lane, connection)) = self.turns.waiting_connections.pop_first()
         {
             let mut count = 0;
             while count < self.window.get_size()
-                && (self.dispatch_publish(connection, now) || self.dispatch_query(connection, now))
+                && (self.dispatch_publish(connection, now)
+                    || self.dispatch_query(connection, lane, now))
             {
                 count += 1;
             }
             if let Some(session) = self.sessions.get_mut(connection) {
                 let state = &mut session.requests.turn;
-                state.rank =
-                    (state.rank + RANK_PER_REQUEST * count as u32).min(now + MAX_RANK_LEAD);
-                state.wait_start = None;
+                let rank = &mut state.ranks[lane as usize];
+                *rank = (*rank + RANK_PER_REQUEST * count as u32).min(now + MAX_RANK_LEAD);
+                state.wait_starts[lane as usize] = None;
             }
             self.request_turn(connection, now);
         }
@@ -189,7 +216,7 @@ impl Shard {
         self.context.metrics.overloaded.set(self.context.load.is_overloaded(now).into());
         self.serve_turns(now);
         if self.context.load.is_overloaded(now) {
-            for (_, connection) in self.turns.waiting_connections.clone() {
+            for (.., connection) in self.turns.waiting_connections.clone() {
                 self.send_overload_notice(connection, now);
             }
         }
@@ -201,7 +228,7 @@ impl Shard {
         let has_requests = session.requests.publish_cost + session.requests.query_cost > 0;
         let state = &mut session.requests.turn;
         if now + NOTICE_MARGIN >= state.notice_end_time
-            && (has_requests || state.wait_start.is_some())
+            && (has_requests || state.wait_starts != [None; 2])
         {
             let frame = state.build_notice(now);
             self.send_response(connection, &frame, now);

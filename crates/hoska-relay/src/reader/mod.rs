@@ -20,7 +20,7 @@ const MAX_LISTED_BUCKETS: usize = 512;
 /// Performs `job` and appends its results to `messages`.
 pub(crate) fn run_job(store: &Store, job: ReadJob, messages: &mut Vec<Message>) -> Result<()> {
     let damaged_events = match job {
-        ReadJob::Query { request, requester, wrap_hint, query, mut coverage } => {
+        ReadJob::Query { request, requester, wrap_hint, query, mut coverage, .. } => {
             let PeerRequest { peer, request_id, topic } = request;
             let mut reader = Reader::new(store, topic);
             let answer = reader.answer_query(&query, wrap_hint)?;

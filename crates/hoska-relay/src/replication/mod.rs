@@ -7,6 +7,7 @@
 mod accept;
 mod ingest;
 mod legacy_archives;
+mod missed;
 mod offer;
 mod progress;
 mod pull;
@@ -28,6 +29,7 @@ use hoska_wire::{Envelope, RelayId, Topic};
 
 use self::accept::AcceptedOffers;
 use self::ingest::Ingest;
+use self::missed::MissedChanges;
 use self::offer::{Changes, Offers};
 use self::progress::Progress;
 use self::pull::Pulls;
@@ -56,8 +58,11 @@ pub(crate) struct Replica {
     writer: StoreWriter,
     /// The other relays that have a link.
     peers: BTreeMap<RelayId, Offers>,
+    missed: MissedChanges,
     active_fallback_replicas: ActiveFallbackReplicas,
     eligibility: Eligibility,
+    /// See [`ReplicaInput::StalePartitions`].
+    stale_partitions: PartitionSet,
     /// When new control events are next offered.
     control_offer_time: Option<Time>,
     ingest: Ingest,
@@ -92,6 +97,7 @@ impl Replica {
         let transfer = if is_intact { writer.store().get_transfer()? } else { Transfer::default() };
         let mut replica = Self {
             eligibility: Eligibility { transfer, ..Eligibility::default() },
+            stale_partitions: PartitionSet::default(),
             control_offer_time: None,
             context,
             topology,
@@ -99,6 +105,7 @@ impl Replica {
             retention: Retention::new(writer.time(), now),
             writer,
             peers: BTreeMap::new(),
+            missed: MissedChanges::default(),
             active_fallback_replicas: ActiveFallbackReplicas::new(),
             ingest: Ingest::default(),
             accepted: AcceptedOffers::default(),
@@ -148,6 +155,7 @@ impl Replica {
                 self.pull_for_quorum_reads(peer, topic, serial)?
             }
             ReplicaInput::Eligibility(eligibility) => self.set_eligibility(*eligibility)?,
+            ReplicaInput::StalePartitions(partitions) => self.stale_partitions = *partitions,
             ReplicaInput::LinkUp(peer) => {
                 self.add_peer(peer)?;
                 self.update_progress();
@@ -306,7 +314,7 @@ impl Replica {
     }
 
     fn remove_peer(&mut self, id: RelayId) -> Result<()> {
-        self.peers.remove(&id);
+        self.remove_offers(id);
         self.accepted.remove_peer(id);
         self.interrupt_pulls_from(id)?;
         self.update_progress();
@@ -314,6 +322,7 @@ impl Replica {
     }
 
     fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
+        self.missed.remove_unlisted_relays(&topology);
         self.topology = topology;
         self.retention.restart_deletion();
         self.list_peer_ids().into_iter().try_for_each(|id| self.apply_topology(id))?;

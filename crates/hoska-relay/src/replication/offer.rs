@@ -25,7 +25,7 @@ use crate::protocol::{
     ReplicationStream, Scanned, UnconfirmedControl,
 };
 use crate::storage::Result;
-use crate::store::{Bucket, FIRST_TOPIC};
+use crate::store::{Bucket, FIRST_TOPIC, Store};
 use crate::topic_filter::TopicFilter;
 use crate::topology::{ActiveFallbackReplicas, Topology};
 
@@ -33,7 +33,7 @@ use crate::topology::{ActiveFallbackReplicas, Topology};
 /// An earlier offer would make each of those pull a further copy.
 const CONTROL_OFFER_DELAY: Duration = Duration::from_millis(50);
 /// A peer that falls further behind gets a new scan, which needs no memory.
-const MAX_CHANGES: usize = 65_536;
+pub(super) const MAX_CHANGES: usize = 65_536;
 /// A peer that has not confirmed an offer after this many maintenance intervals counts as behind.
 const MAX_OFFER_AGE: u32 = 10;
 
@@ -138,7 +138,18 @@ impl Offers {
         self.changes.keys().chain(self.outstanding_changes.iter().map(|(change, _)| change))
     }
 
-    fn is_interested(&self, change: &Change) -> bool {
+    pub fn build_change_item(&self, store: &Store, change: Change, skip: u64) -> Result<OfferItem> {
+        let scope = match change.bucket {
+            Some(bucket) => OfferScope::Bucket(bucket),
+            None if self.interest.includes_content(get_partition(&change.topic)) => {
+                OfferScope::Topic
+            }
+            None => OfferScope::Control,
+        };
+        build_item(store, change.topic, scope, skip)
+    }
+
+    pub fn is_interested(&self, change: &Change) -> bool {
         let partition = get_partition(&change.topic);
         match change.may_include_control() {
             true => self.interest.includes_control(partition),
@@ -254,6 +265,11 @@ impl Replica {
                 if let Some(offers) = self.peers.get_mut(id).filter(|it| it.is_interested(&change))
                 {
                     offers.add_change(change, position);
+                } else if !self.peers.contains_key(id)
+                    && *id != self.context.id
+                    && (change.may_include_control() || self.topology.is_primary(id, partition))
+                {
+                    self.missed.add_change(*id, change, position);
                 }
             }
         }
@@ -284,7 +300,19 @@ impl Replica {
     pub(super) fn add_peer(&mut self, peer: Peer) -> Result<()> {
         let fallback = self.active_fallback_replicas.get(&peer.id).copied().unwrap_or_default();
         self.peers.insert(peer.id, Offers::new(peer, fallback));
-        self.apply_topology(peer.id)
+        self.apply_topology(peer.id)?;
+        self.offer_missed_changes(peer.id)
+    }
+
+    /// Ends the offers to the relay `id`, and keeps the unconfirmed changes for its next link.
+    pub(super) fn remove_offers(&mut self, id: RelayId) {
+        let Some(Offers { changes, outstanding_changes, .. }) = self.peers.remove(&id) else {
+            return;
+        };
+        for (change, position) in changes.into_iter().chain(outstanding_changes) {
+            self.missed.add_change(id, change, position);
+        }
+        self.missed.remove_unlisted_relays(&self.topology);
     }
 
     /// Starts the scan of the partitions in which the relay `id` has a new role.
@@ -330,16 +358,8 @@ impl Replica {
             return Ok(());
         }
         offers.select_changes();
-        let to_item = |&(Change { topic, bucket }, skip): &(Change, u64)| {
-            let scope = match bucket {
-                Some(bucket) => OfferScope::Bucket(bucket),
-                None if offers.interest.includes_content(get_partition(&topic)) => {
-                    OfferScope::Topic
-                }
-                None => OfferScope::Control,
-            };
-            build_item(self.writer.store(), topic, scope, skip)
-        };
+        let to_item =
+            |&(change, skip): &_| offers.build_change_item(self.writer.store(), change, skip);
         let items = offers.outstanding_changes.iter().map(to_item).collect::<Result<_>>()?;
         let peer = offers.peer;
         self.send_offer(peer, ReplicationStream::Recent, items);
@@ -359,7 +379,12 @@ impl Replica {
         Ok(())
     }
 
-    fn send_offer(&mut self, peer: Peer, stream: ReplicationStream, items: Vec<OfferItem>) {
+    pub(super) fn send_offer(
+        &mut self,
+        peer: Peer,
+        stream: ReplicationStream,
+        items: Vec<OfferItem>,
+    ) {
         self.send_frame(peer, PeerFrame::Replication(ReplicationFrame::Offer { stream, items }));
     }
 
@@ -370,6 +395,9 @@ impl Replica {
         failed_topics: Vec<Topic>,
         interrupted_topics: Vec<Topic>,
     ) -> Result<()> {
+        if stream == ReplicationStream::Missed {
+            return self.offer_missed_changes(peer.id);
+        }
         let Some(offers) = self.peers.get_mut(&peer.id) else { return Ok(()) };
         let has_failures = !failed_topics.is_empty();
         offers.add_topics(failed_topics.iter().copied().take(MAX_OFFER_ITEMS));
@@ -380,18 +408,15 @@ impl Replica {
         let interrupted =
             interrupted_topics.into_iter().chain(unread_topics).map(Change::for_topic);
         offers.awaited_changes.extend(interrupted.filter(|key| offers.changes.contains_key(key)));
-        match stream {
-            ReplicationStream::Recent => {
-                offers.is_offer_due |= offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
-                offers.outstanding_changes.clear();
-                offers.awaited_outstanding = PartitionSet::default();
-            }
-            ReplicationStream::Scan => {
-                let scanned = offers.scan.finish_offer();
-                // The peer has refused the publishes whose dependencies it was still copying.
-                offers.await_changes(scanned);
-                self.progress.mark_stale();
-            }
+        if stream == ReplicationStream::Recent {
+            offers.is_offer_due |= offers.outstanding_changes.len() == MAX_OFFER_ITEMS;
+            offers.outstanding_changes.clear();
+            offers.awaited_outstanding = PartitionSet::default();
+        } else {
+            let scanned = offers.scan.finish_offer();
+            // The peer has refused the publishes whose dependencies it was still copying.
+            offers.await_changes(scanned);
+            self.progress.mark_stale();
         }
         offers.update_pending_fallback();
         offers.update_changed_control();

@@ -127,7 +127,10 @@ impl Pull {
     /// Returns the valid, requested events of a page.
     fn parse_page(&mut self, page: &EnvelopeBatch, searched_count: usize) -> VecDeque<Envelope> {
         let searched_count = searched_count.max(1).min(self.work.ids.len());
-        if matches!(self.purpose, Purpose::Offer(ReplicationStream::Scan)) {
+        if matches!(
+            self.purpose,
+            Purpose::Offer(ReplicationStream::Scan | ReplicationStream::Missed)
+        ) {
             let is_page_full = searched_count < self.work.ids.len();
             self.work.max_id_count = is_page_full.then_some(2 * searched_count);
         }
@@ -220,7 +223,14 @@ impl Replica {
             // A fallback replica starts empty, so the dependencies that it lacks are history to
             // subscribers.
             Purpose::Dependencies | Purpose::Repair if !is_primary => 0,
-            Purpose::Offer(ReplicationStream::Scan) | Purpose::ControlHistory => 0,
+            Purpose::Offer(ReplicationStream::Scan | ReplicationStream::Missed)
+            | Purpose::ControlHistory => 0,
+            // Whatever copies a part of the scan early, such as a key from an outage, is history too.
+            Purpose::Offer(_) | Purpose::Dependencies | Purpose::QuorumRead(_)
+                if self.stale_partitions.contains(get_partition(&topic)) =>
+            {
+                0
+            }
             _ => MAX_PUSHED_EVENTS,
         };
         let pull = Pull {
@@ -252,7 +262,9 @@ impl Replica {
         pull.has_request = true;
         let priority = match pull.purpose {
             Purpose::Dependencies | Purpose::QuorumRead(_) => PullPriority::Awaited,
-            Purpose::Offer(ReplicationStream::Scan) => PullPriority::Scan,
+            Purpose::Offer(ReplicationStream::Scan | ReplicationStream::Missed) => {
+                PullPriority::Scan
+            }
             Purpose::Offer(_) | Purpose::Repair | Purpose::ControlHistory => PullPriority::Normal,
         };
         self.send_frame(pull.peer, PeerFrame::Pull { request_id, topic, request, priority });

@@ -8,8 +8,8 @@ use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
-    DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, Replica, ReplicaVersion, RequestId,
-    Subscription, SubscriptionMode,
+    ComparisonPurpose, DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, RelayPrefix, Replica,
+    ReplicaVersion, RequestId, Subscription, SubscriptionMode,
 };
 use hoska_wire::lease::{Lease, LeaseRequest};
 use hoska_wire::placement::Partition;
@@ -164,6 +164,21 @@ impl Device {
             wrap_hint: WRAP_HINT,
             replica,
             query,
+        });
+        request_id as usize
+    }
+
+    /// Compares the control events of the first subscription.
+    pub fn send_comparison(&mut self, replica: RelayPrefix, purpose: ComparisonPurpose) -> usize {
+        let (request_id, ranges) =
+            (self.add_outcome(), vec![(build_full_range(Class::Control), None)]);
+        self.send_frame(&DeviceFrame::Compare {
+            request_id,
+            handle: 0,
+            replica,
+            known_version: 0,
+            purpose,
+            ranges,
         });
         request_id as usize
     }

@@ -1,7 +1,10 @@
 //! One client, with or without a credential, cannot take what the others need.
 
 use hoska_relay::Limits;
-use hoska_wire::frame::{DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode};
+use hoska_wire::frame::{
+    ComparisonPurpose, DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode,
+    to_relay_prefix,
+};
 use hoska_wire::{Class, Topic};
 
 use crate::cluster::{Cluster, DeviceIndex};
@@ -92,4 +95,26 @@ fn standby_gives_way_to_an_edge_at_the_limit_and_not_to_another_standby() {
         let connected = (0..=device).filter(|index| cluster.is_connected(*index));
         assert_eq!(Vec::from_iter(connected), [expected_index]);
     }
+}
+
+#[test]
+fn comparison_of_a_draft_passes_those_of_its_own_and_of_other_connections() {
+    let mut cluster = Cluster::start(4);
+    let group = cluster.create_group(1);
+    let [replica, .., edge] = cluster.rank_relays(group.topic)[..] else { unreachable!() };
+    let devices = [(); 8].map(|()| cluster.connect_subscriber(edge, group.topic));
+    cluster.run_seconds(70);
+    cluster.nodes[edge].relay.as_mut().unwrap().set_saturated(true);
+    let replica = to_relay_prefix(&cluster.get_id(replica));
+    for device in devices.into_iter().flat_map(|device| [device; 120]) {
+        cluster.devices[device].send_comparison(replica, ComparisonPurpose::CatchUp);
+    }
+    cluster.run_steps(1);
+    let request = cluster.devices[devices[7]].send_comparison(replica, ComparisonPurpose::Draft);
+    cluster.wait_until("the draft has its answer", |cluster| {
+        cluster.devices[devices[7]].outcomes[request].answer.is_some()
+    });
+    let outcomes = devices.iter().flat_map(|device| &cluster.devices[*device].outcomes);
+    let answer_count = outcomes.filter(|outcome| outcome.answer.is_some()).count();
+    assert!(answer_count <= 200, "{answer_count} of 961 comparisons were answered first");
 }

@@ -23,6 +23,7 @@ mod random_faults;
 mod random_quorums;
 mod replication;
 mod retention;
+mod returning_zone;
 mod saving;
 #[path = "../support/mod.rs"]
 mod support;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hoska_wire::credential::MAX_PROOF_LENGTH;
-use hoska_wire::frame::{Refusal, RequestId};
+use hoska_wire::frame::{ComparisonPurpose, Refusal, RequestId};
 use hoska_wire::query::{MAX_LISTED_IDS, Query};
 use hoska_wire::signature::PublicKey;
 use hoska_wire::{Class, Directory, Envelope, Network, RelayEntry, Topic, WrapHint, codec};
@@ -64,7 +64,14 @@ struct Output {
 }
 
 impl QuerySink for Output {
-    fn send_query(&mut self, _: Path, topic: Topic, _: WrapHint, query: Query) -> RequestId {
+    fn send_query(
+        &mut self,
+        _: Path,
+        topic: Topic,
+        _: WrapHint,
+        query: Query,
+        _: ComparisonPurpose,
+    ) -> RequestId {
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
         codec::write_frame(&PeerFrame::Query { request_id, topic, query }, &mut self.bytes);

@@ -75,8 +75,11 @@ impl Links {
             Purpose::Direct => return,
             Purpose::Trial => return self.send_trial_query(connection, now),
             Purpose::Probe => {
-                self.unreachable.restart_probes();
-                return self.assign_role(connection, now);
+                let is_needed = self.unreachable.record_answered_probe(now);
+                return match is_needed || !self.has_working_standby(now) {
+                    true => self.assign_role(connection, now),
+                    false => self.remove_link(connection),
+                };
             }
             Purpose::Subscription => self.dialer.record_handshake(round_trip, now),
         }

@@ -15,7 +15,6 @@ use crate::backoff::RecentCount;
 use crate::dialer::Need;
 use crate::link::{MIN_SLACK, MIN_TIMEOUT, Purpose};
 use crate::path::Path;
-use crate::reconciler::QuerySink;
 use crate::{ConnectionId, Time};
 
 /// With the edge and the standby, two connections for each of four sides of a partition.

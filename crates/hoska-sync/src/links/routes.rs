@@ -10,11 +10,10 @@ use hoska_wire::{RelayId, Topic, WrapHint};
 use super::Links;
 use crate::link::{Link, Phase};
 use crate::path::{Path, Route};
-use crate::reconciler::QuerySink;
 use crate::{ConnectionId, Time};
 
-impl QuerySink for Links {
-    fn send_query(
+impl Links {
+    pub fn send_query(
         &mut self,
         path: Path,
         topic: Topic,
@@ -27,9 +26,7 @@ impl QuerySink for Links {
         // A request on a connection that has just closed is released with the others.
         self.get_mut(path.connection).map_or(RequestId::MAX, |link| link.send_request(build_frame))
     }
-}
 
-impl Links {
     pub fn send(&mut self, connection: ConnectionId, frame: &DeviceFrame) {
         self.get_mut(connection).into_iter().for_each(|link| link.send(frame));
     }

@@ -18,6 +18,8 @@ use crate::{ConnectionId, Time};
 /// A primary replica that no connection reaches has usually failed, and is dialed only if that
 /// lasts.
 const FAILED_PRIMARY_DELAY: Duration = Duration::from_secs(3);
+/// A relay that returns links to its peers within this time, which ends their reports.
+const RETURN_DELAY: Duration = Duration::from_secs(3);
 /// Twice those of a handshake.
 const PROBE_ROUND_TRIP_COUNT: u32 = 4;
 
@@ -40,6 +42,10 @@ pub(super) struct UnreachableRelays {
     probe_times: BTreeMap<RelayId, Time>,
     /// The probes since a further relay has mattered or has become a listener.
     probe_count: usize,
+    /// Whether the latest probe follows failed ones, apart from those that follow each other at once.
+    is_probe_repeated: bool,
+    /// No probe starts earlier.
+    min_probe_time: Time,
 }
 
 impl UnreachableRelays {
@@ -50,7 +56,18 @@ impl UnreachableRelays {
     /// Probes every relay again without a delay.
     pub fn restart_probes(&mut self) {
         self.probe_times.clear();
-        self.probe_count = 0;
+        (self.probe_count, self.min_probe_time) = (0, Time::ZERO);
+    }
+
+    /// Records that a probe has reached its relay, and returns whether to listen there. One that earlier
+    /// probes have missed has just returned. Its peers are about to reach it too, so the fleet would
+    /// compare every topic there for nothing.
+    pub fn record_answered_probe(&mut self, now: Time) -> bool {
+        self.restart_probes();
+        if self.is_probe_repeated {
+            self.min_probe_time = now + RETURN_DELAY;
+        }
+        !self.is_probe_repeated
     }
 }
 
@@ -132,7 +149,7 @@ impl Links {
             Some(last_time) if state.probe_count >= relays.len().min(MAX_ATTEMPT_COUNT) => {
                 now.max(self.dialer.get_probe_time(*last_time))
             }
-            _ => now,
+            _ => now.max(state.min_probe_time),
         };
         let is_next = |entry: &RelayEntry| {
             relays.contains(&&entry.id) && state.probe_times.get(&entry.id) == oldest_time
@@ -143,8 +160,10 @@ impl Links {
     pub(super) fn start_relay_probe(&mut self, now: Time) {
         if let Some((entry, _)) = self.select_relay_probe(now).filter(|(_, time)| now >= *time) {
             let entry = entry.clone();
-            self.unreachable.probe_times.insert(entry.id, now);
-            self.unreachable.probe_count += 1;
+            let state = &mut self.unreachable;
+            state.is_probe_repeated = state.probe_times.insert(entry.id, now).is_some()
+                || state.probe_count >= MAX_ATTEMPT_COUNT;
+            state.probe_count += 1;
             self.open_link(entry, Purpose::Probe, now);
         }
     }

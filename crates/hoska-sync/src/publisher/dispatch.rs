@@ -9,7 +9,6 @@ use super::batch::{Attempt, Batch, BatchKey, Phase, UploadPriority};
 use super::{MAX_RETAINED_LENGTH, Publisher};
 use crate::links::Links;
 use crate::path::{Path, Route};
-use crate::reconciler::QuerySink;
 use crate::store::SyncStore;
 use crate::work_table::RequestKey;
 use crate::{ConnectionId, Time};

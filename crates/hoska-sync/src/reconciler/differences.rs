@@ -85,7 +85,7 @@ impl Reconciler {
         Response { evidence, retention_watermark, answer }: Response,
         now: Time,
     ) -> Result<(), Error> {
-        if !self.is_open(&task) {
+        if !self.is_open(&task) || self.skip_repetition(&task, evidence, now) {
             return Ok(());
         }
         if task.is_bound() {

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use hoska_wire::frame::ComparisonPurpose;
 use hoska_wire::query::MAX_PAGE_BYTES;
 use hoska_wire::{Class, Topic};
 
@@ -85,6 +86,22 @@ impl Reconciler {
         match task.get_class() {
             Class::Control if self.preferred_topics.contains(&task.topic) => 0,
             class => 1 + class as Priority,
+        }
+    }
+
+    fn get_purpose(&self, task: &Task) -> ComparisonPurpose {
+        let is_repetition = |key| {
+            let round = self.find_round(task.topic, Some(key));
+            round.is_some_and(|round| round.purpose == ComparisonPurpose::Repetition)
+        };
+        if self.get_priority(task) == 0 {
+            ComparisonPurpose::Draft
+        } else if matches!(task.work, Work::Compare(_))
+            && task.list_rounds().into_iter().all(is_repetition)
+        {
+            ComparisonPurpose::Repetition
+        } else {
+            ComparisonPurpose::CatchUp
         }
     }
 
@@ -282,7 +299,8 @@ impl Reconciler {
             length: task.estimate_length(page),
             original,
         };
-        let request_id = sink.send_query(path, task.topic, task.wrap_hint, task.build_query(page));
+        let (query, purpose) = (task.build_query(page), self.get_purpose(&task));
+        let request_id = sink.send_query(path, task.topic, task.wrap_hint, query, purpose);
         self.table.insert(request_id, task, transmission, now);
     }
 }

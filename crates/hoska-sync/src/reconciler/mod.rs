@@ -24,7 +24,7 @@ mod topic;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hoska_wire::frame::RequestId;
+use hoska_wire::frame::{ComparisonPurpose, RequestId};
 use hoska_wire::query::{Answer, Query};
 use hoska_wire::{Class, Directory, Epoch, EventId, ShortId, Topic, WrapHint};
 use rand::RngExt;
@@ -72,7 +72,7 @@ pub(super) enum Report {
     Recovered(ConnectionId),
 }
 
-/// Sends a query and returns its ID.
+/// Sends a query and returns its ID. `purpose` applies only to a comparison.
 pub(super) trait QuerySink {
     fn send_query(
         &mut self,
@@ -80,6 +80,7 @@ pub(super) trait QuerySink {
         topic: Topic,
         wrap_hint: WrapHint,
         query: Query,
+        purpose: ComparisonPurpose,
     ) -> RequestId;
 }
 

@@ -47,7 +47,7 @@ impl RoundRequest {
         Self { upload_time: Some(time), ..Self::default() }
     }
 
-    fn get_time(&self) -> Option<Time> {
+    pub fn get_time(&self) -> Option<Time> {
         if self.is_due { Some(Time::ZERO) } else { self.upload_time }
     }
 }
@@ -71,6 +71,8 @@ pub(super) struct Plan {
     pub lacks_space: bool,
     pub requests: BTreeMap<Path, RoundRequest>,
     outcomes: BTreeMap<Path, Outcome>,
+    /// When a repetition has last found that the replica has not caught up.
+    skip_times: BTreeMap<Path, Time>,
     /// The repeated uploads of each path. A shared count would back off once for every path.
     pub upload_counts: BTreeMap<Path, u32>,
 }
@@ -79,6 +81,7 @@ impl Plan {
     /// Forgets the rounds through the selected connections, which may have skipped events since.
     pub fn invalidate(&mut self, is_selected: impl Fn(ConnectionId) -> bool) {
         self.outcomes.retain(|path, _| !is_selected(path.connection));
+        self.skip_times.retain(|path, _| !is_selected(path.connection));
     }
 
     /// Repeats the finished rounds and those on `running_paths`, whose replicas may lack an import.
@@ -201,11 +204,11 @@ impl Plan {
             let Some(time) = request.get_time().into_iter().chain(automatic_time).min() else {
                 continue;
             };
-            let (retry_time, last_time) = match self.outcomes.get(&path) {
-                Some(Outcome::Failed { retry_time, .. }) => (*retry_time, Time::ZERO),
-                Some(Outcome::Finished { time, .. }) => (Time::ZERO, *time),
-                None => (Time::ZERO, Time::ZERO),
+            let retry_time = match self.outcomes.get(&path) {
+                Some(Outcome::Failed { retry_time, .. }) => *retry_time,
+                _ => Time::ZERO,
             };
+            let last_time = self.find_end_time(path).unwrap_or_default();
             let used_paths = self.outcomes.keys().chain(pending_paths);
             let shared_count: usize = used_paths.map(|other| path.count_shared(*other)).sum();
             // Any replica of the set can read a quorum, so one primary replica suffices for sealing.
@@ -237,6 +240,10 @@ impl Plan {
         }
         self.outcomes
             .insert(path, Outcome::Finished { evidence, has_surplus, start_time, time: now });
+    }
+
+    pub fn record_skip(&mut self, path: Path, now: Time) {
+        self.skip_times.insert(path, now);
     }
 
     pub fn record_failure(
@@ -288,6 +295,12 @@ impl Plan {
         self.iter_caught_up().any(|path| path.connection == connection)
     }
 
+    /// Returns whether a further round through `connection` can only add completeness.
+    pub fn is_caught_up_through(&self, connection: ConnectionId, set_size: usize) -> bool {
+        self.has_caught_up_path(connection)
+            && has_independent_paths(self.iter_caught_up(), set_size)
+    }
+
     /// Returns whether rounds have finished through two connections.
     pub fn is_cross_checked(&self) -> bool {
         let mut connections = self.iter_finished(|_, _| true).map(|path| path.connection);
@@ -325,12 +338,21 @@ impl Plan {
 
     /// Returns whether a disjoint path has been complete since the last round on `path`.
     fn may_complete_pair(&self, path: Path) -> bool {
-        let find_end_time = |path: Path| match self.outcomes.get(&path) {
+        let end_time = self.find_end_time(path);
+        self.iter_complete()
+            .any(|other| other.is_disjoint(path) && self.find_finish_time(other) > end_time)
+    }
+
+    /// Returns when a round on `path` has last succeeded or been skipped.
+    fn find_end_time(&self, path: Path) -> Option<Time> {
+        self.find_finish_time(path).max(self.skip_times.get(&path).copied())
+    }
+
+    fn find_finish_time(&self, path: Path) -> Option<Time> {
+        match self.outcomes.get(&path) {
             Some(Outcome::Finished { time, .. }) => Some(*time),
             _ => None,
-        };
-        self.iter_complete()
-            .any(|other| other.is_disjoint(path) && find_end_time(other) > find_end_time(path))
+        }
     }
 
     fn iter_complete(&self) -> impl Iterator<Item = Path> + Clone {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hoska_wire::frame::ComparisonPurpose;
 use hoska_wire::query::MAX_LISTED_IDS;
 use hoska_wire::{Class, EventId, Topic};
 
@@ -12,7 +13,7 @@ use super::task::{Fetch, RoundKey, Task, Work};
 use super::topic::{ClassState, Round};
 use super::{QuerySink, Reconciler, Report, SYNCED_CLASSES};
 use crate::Time;
-use crate::evidence::count_replicas;
+use crate::evidence::{Evidence, count_replicas};
 use crate::path::Path;
 use crate::store::SyncStore;
 use crate::work_table::{Priority, RequestKey};
@@ -134,9 +135,16 @@ impl Reconciler {
         {
             return Vec::new();
         }
-        let mut pending_paths =
-            Vec::from_iter(self.iter_pending(topic, class).map(|round| round.path));
-        pending_paths.retain(|path| Some(*path) != late_path);
+        // The comparison of an earlier round may be queued behind those of all other topics.
+        let needs_quorum = class == Class::Control && self.is_preferred(topic);
+        let is_expected = |round: &&Round| {
+            Some(round.path) != late_path
+                && (!needs_quorum
+                    || round.purpose == ComparisonPurpose::Draft
+                    || round.has_differences())
+        };
+        let pending_rounds = self.iter_pending(topic, class).filter(is_expected);
+        let pending_paths = Vec::from_iter(pending_rounds.map(|round| round.path));
         let mut paths = list_paths(&mut self.topology, topic, plan.requests.keys().copied());
         paths.retain(|(path, _)| !running.contains_key(path));
         if class == Class::Control {
@@ -154,7 +162,7 @@ impl Reconciler {
             &pending_paths,
             Goal {
                 set_size: count_replicas(self.topology.directory()),
-                needs_quorum: class == Class::Control && self.is_preferred(topic),
+                needs_quorum,
                 is_overloaded: state.has_met_overload,
             },
             state.repetition_time,
@@ -208,6 +216,7 @@ impl Reconciler {
         });
         let paths = list_paths(&mut self.topology, topic, [path]);
         let role = paths.iter().find(|(other, _)| *other == path).map(|(_, role)| *role);
+        let set_size = count_replicas(self.topology.directory());
         let (Some(state), Some(role)) = (self.topics.get_mut(&topic), role) else { return Ok(()) };
         if now >= state.repetition_time {
             state.schedule_repetition(&mut self.rng, now);
@@ -223,7 +232,17 @@ impl Reconciler {
             let request = state[class].plan.take_request(path, now);
             let may_upload = published_class.is_none_or(|other| class < other)
                 && (state.interest.has_imports || request.upload_time.is_some());
-            let round = Round::new(path, role, request, may_upload, store.read_clock());
+            let purpose = if self.preferred_topics.contains(&topic) {
+                ComparisonPurpose::Draft
+            } else if request.get_time().is_none()
+                && !state.interest.has_imports
+                && state[class].plan.is_caught_up_through(path.connection, set_size)
+            {
+                ComparisonPurpose::Repetition
+            } else {
+                ComparisonPurpose::CatchUp
+            };
+            let round = Round::new(path, role, purpose, request, may_upload, store.read_clock());
             state[class].rounds.insert(path, round);
             ranges.extend(comparisons);
         }
@@ -375,6 +394,22 @@ impl Reconciler {
             self.request_wraps(store, topic)?;
         }
         Ok(())
+    }
+
+    /// Ends the round of `task` if it is a repetition whose replica has not caught up, and returns
+    /// whether it has. That replica is usually copying from a peer, and can confirm nothing. The earlier
+    /// rounds still hold, because a checkpoint reports whatever the replicas gain or lose.
+    pub(super) fn skip_repetition(&mut self, task: &Task, evidence: Evidence, now: Time) -> bool {
+        let is_skipped = !evidence.is_caught_up()
+            && self.find_round(task.topic, task.round).is_some_and(|round| {
+                round.purpose == ComparisonPurpose::Repetition && !round.has_differences()
+            });
+        let state = self.topics.get_mut(&task.topic).filter(|_| is_skipped);
+        let (Some(state), Some((class, path))) = (state, task.round) else { return false };
+        state[class].rounds.remove(&path);
+        state[class].plan.record_skip(path, now);
+        self.wake_topic(task.topic);
+        true
     }
 
     /// Ends the rounds of `task` because of `faulty_path`. The next ones prefer other paths.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 use std::time::Duration;
 
+use hoska_wire::frame::ComparisonPurpose;
 use hoska_wire::query::Range;
 use hoska_wire::reconcile::{select_digests, sum_digests};
 use hoska_wire::{Class, Epoch, EventId, Fingerprint, ShortId};
@@ -27,6 +28,8 @@ pub(super) struct Round {
     /// The path that compares. Any path may download what that finds.
     pub path: Path,
     pub role: ReplicaRole,
+    /// That of its first comparison.
+    pub purpose: ComparisonPurpose,
     /// Its replica answers from a later state.
     pub start_time: SyncTime,
     /// The request that it serves, which is restored unless it succeeds.
@@ -69,6 +72,7 @@ impl Round {
     pub fn new(
         path: Path,
         role: ReplicaRole,
+        purpose: ComparisonPurpose,
         request: RoundRequest,
         may_upload: bool,
         start_time: SyncTime,
@@ -76,6 +80,7 @@ impl Round {
         Self {
             path,
             role,
+            purpose,
             start_time,
             request,
             may_upload,

@@ -17,6 +17,7 @@ mod publishing;
 mod quorums;
 mod rebalance;
 mod reconnect;
+mod returning_zone;
 mod sealing;
 mod store;
 mod subscription_limit;

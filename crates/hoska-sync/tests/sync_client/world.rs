@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use hoska_relay::admin::RelayStatus;
 use hoska_relay::storage::MemoryStorage;
 use hoska_relay::{Action, Connection, Limits, OutputState, Relay, RelayOptions, Topology};
 use hoska_sync::store::TopicMode;
@@ -82,6 +83,12 @@ pub struct TestRelay {
     pipes: BTreeMap<Connection, (Endpoint, BytesMut)>,
 }
 
+impl TestRelay {
+    pub fn get_status(&self) -> RelayStatus {
+        self.relay.get_status()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Endpoint {
     Device(usize, ConnectionId),
@@ -129,6 +136,10 @@ pub struct World {
     pub page_delay: Duration,
     /// The one-way delay between relays.
     pub relay_delay: Duration,
+    /// Until this time, links between relays carry no anti-entropy and no long answer.
+    pub backlog_time: Time,
+    /// Pairs of relays, in either order, that cannot link before a time.
+    pub late_links: BTreeMap<[usize; 2], Time>,
     /// Refuses every comparison that another relay forwards, for five seconds.
     pub overloaded_replica: Option<usize>,
     /// What new devices start with.
@@ -183,6 +194,8 @@ impl World {
             ip_length: 0,
             page_delay: Duration::ZERO,
             relay_delay: RELAY_DELAY,
+            backlog_time: Time::ZERO,
+            late_links: BTreeMap::new(),
             overloaded_replica: None,
             network,
             limits,
@@ -496,6 +509,9 @@ impl World {
                     _ => "Other",
                 };
                 count_traffic(&mut self.traffic, kind, payload.len());
+                if matches!(frame, DeviceFrame::Publish { is_repair: true, .. }) {
+                    count_traffic(&mut self.traffic, "Repair", payload.len());
+                }
                 if let DeviceFrame::Query { query, .. } = &frame
                     && !matches!(query, Query::Compare(_))
                     && !self.page_delay.is_zero()
@@ -546,7 +562,8 @@ impl World {
     }
 
     fn link_relays(&mut self, left: usize, right: usize) {
-        if !self.can_reach([left, right]) {
+        let is_late = |pair| self.late_links.get(&pair).is_some_and(|time| self.now < *time);
+        if !self.can_reach([left, right]) || is_late([left, right]) || is_late([right, left]) {
             return;
         }
         let [left_end, right_end] = [(left, right), (right, left)].map(|(index, peer)| {
@@ -565,7 +582,12 @@ impl World {
         let (node, mut bytes) = (&mut self.relays[index], Vec::new());
         let mut state = OutputState::More;
         while state == OutputState::More {
-            state = node.relay.take_output(connection, &mut bytes, self.now);
+            state = match connection {
+                Connection::Relay(_) if self.now < self.backlog_time => {
+                    node.relay.take_live_output(connection, &mut bytes, self.now)
+                }
+                _ => node.relay.take_output(connection, &mut bytes, self.now),
+            };
         }
         let Some((endpoint, input)) = node.pipes.get_mut(&connection) else { return };
         let endpoint = *endpoint;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hoska_wire::coverage::{Completeness, Coverage};
-use hoska_wire::frame::{Refusal, RelayFrame, Replica};
+use hoska_wire::frame::{ComparisonPurpose, Refusal, RelayFrame, Replica};
 use hoska_wire::placement::get_partition;
 use hoska_wire::query::Query;
 
@@ -128,7 +128,9 @@ impl Coordinator {
         now: Time,
     ) {
         let DeviceQuery { client, topic, wrap_hint, requester, known_version, .. } = query.request;
-        if let Query::Compare(_) = query.request.query {
+        if matches!(query.request.query, Query::Compare(_))
+            && query.request.purpose != ComparisonPurpose::Repetition
+        {
             let input =
                 MergerInput::Comparison(Comparison { client, topic, replica, known_version });
             io.workers.send_to_merger(get_partition(&topic), input, now);
@@ -137,10 +139,10 @@ impl Coordinator {
         query.tried_replicas.push(replica);
         query.pending_replicas.push(replica);
         query.forwarded_at = now;
-        let query = query.request.query.clone();
+        let (is_for_draft, query) = (query.request.is_for_draft(), query.request.query.clone());
         io.peers.send_frame(
             replica,
-            PeerFrame::Query { request_id, topic, wrap_hint, query, requester },
+            PeerFrame::Query { request_id, topic, wrap_hint, query, requester, is_for_draft },
         );
     }
 

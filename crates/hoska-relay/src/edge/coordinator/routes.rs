@@ -89,9 +89,10 @@ impl Route {
         });
         let get_status = |replica: &RouteReplica| match replica.role {
             _ if !replica.is_responsive => ReplicaStatus::Unreachable,
-            role if role != Role::FallbackReplica && !is_degraded => {
-                ReplicaStatus::Replicating { is_complete: role == Role::CompletePrimary }
-            }
+            role if role != Role::FallbackReplica && !is_degraded => ReplicaStatus::Replicating {
+                is_complete: role == Role::CompletePrimary,
+                is_full: replica.is_full,
+            },
             _ => ReplicaStatus::Isolated,
         };
         self.replicas.iter().map(|replica| (replica.peer, get_status(replica))).collect()

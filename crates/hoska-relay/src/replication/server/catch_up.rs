@@ -46,6 +46,8 @@ pub(super) struct CatchUp {
     /// The partitions in which a reachable relay may have saved further events just now, or in which
     /// this relay is cut off from the other primary replicas.
     unverified: PartitionSet,
+    /// The primary partitions in which this relay reaches another primary replica, and is level with none.
+    stale: PartitionSet,
 }
 
 /// What this relay has copied from one other.
@@ -107,6 +109,8 @@ struct Evidence {
     unread: PartitionSet,
     /// Another primary replica is reachable.
     replicating: PartitionSet,
+    /// The report of a reachable primary replica covers the partition.
+    replicated: PartitionSet,
     /// Another primary replica has been copied.
     restored: PartitionSet,
 }
@@ -125,12 +129,17 @@ impl CatchUp {
             verified: PartitionSet::default(),
             caught_up: PartitionSet::default(),
             unverified: PartitionSet::default(),
+            stale: PartitionSet::default(),
             topology,
         }
     }
 
     pub fn eligibility(&self) -> Eligibility {
         self.tracker.eligibility()
+    }
+
+    pub fn stale_partitions(&self) -> PartitionSet {
+        self.stale
     }
 
     pub fn count_lagging_partitions(&self) -> usize {
@@ -265,6 +274,7 @@ impl CatchUp {
         self.caught_up = (available & recovered) - evidence.lagging;
         self.unverified =
             evidence.changing | evidence.unread | (self.roles.primary - evidence.replicating);
+        self.stale = (self.roles.primary & evidence.replicating) - evidence.replicated;
         self.list_awaited_relays(self.roles.replica - recovered, peers, now)
     }
 
@@ -294,6 +304,7 @@ impl CatchUp {
                 };
                 evidence.lagging = evidence.lagging | missing;
                 evidence.replicating = evidence.replicating | roles.primary;
+                evidence.replicated = evidence.replicated | (roles.primary & source.current);
                 evidence.changing = evidence.changing | unverified;
                 (missing, unverified)
             } else {

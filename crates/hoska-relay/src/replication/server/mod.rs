@@ -166,7 +166,12 @@ impl ReplicaServer {
             return false;
         }
         let Self { catch_up, context, .. } = self;
+        let stale_partitions = catch_up.stale_partitions();
         *context.awaited_relays.lock() = catch_up.update(&io.peers, now);
+        if catch_up.stale_partitions() != stale_partitions {
+            io.workers
+                .send_to_replica(ReplicaInput::StalePartitions(catch_up.stale_partitions().into()));
+        }
         *context.directory_agreement.lock() = catch_up.find_directory_agreement(&io.peers, now);
         context.metrics.catching_up_partitions.set(catch_up.count_lagging_partitions() as i64);
         io.peers.edit_state(|state| state.complete = catch_up.list_current_primary_partitions());
@@ -215,7 +220,7 @@ impl ReplicaServer {
         &mut self,
         io: &mut Io,
         request @ PeerRequest { peer, request_id, topic }: PeerRequest,
-        requester: Requester,
+        (requester, is_for_draft): (Requester, bool),
         wrap_hint: WrapHint,
         query: Query,
         now: Time,
@@ -234,7 +239,7 @@ impl ReplicaServer {
             completeness: self.catch_up.get_completeness(partition),
             ..Coverage::default()
         };
-        let read = Read { request, requester, wrap_hint, query, coverage };
+        let read = Read { request, requester, wrap_hint, query, coverage, is_for_draft };
         if read.has_control_range() && self.eligibility.counting.contains(partition) {
             self.quorum_reads.start(io, read, now);
         } else {

@@ -63,6 +63,7 @@ impl ReplicaServer {
         priority: PullPriority,
         now: Time,
     ) {
+        self.context.metrics.served_pulls.inc();
         let queue = &mut self.pulls.entry(peer).or_default().queues[priority as usize];
         if queue.len() < MAX_QUEUED_PULLS && pull.is_within_limits() {
             queue.push_back((request, pull));

@@ -35,6 +35,7 @@ pub(super) struct Read {
     pub wrap_hint: WrapHint,
     pub query: Query,
     pub coverage: Coverage,
+    pub is_for_draft: bool,
 }
 
 #[derive(Default)]
@@ -78,8 +79,15 @@ impl Read {
     }
 
     pub fn submit(self, workers: &mut Workers) {
-        let Self { request, requester, wrap_hint, query, coverage } = self;
-        workers.send_to_readers(ReadJob::Query { request, requester, wrap_hint, query, coverage });
+        let Self { request, requester, wrap_hint, query, coverage, is_for_draft } = self;
+        workers.send_to_readers(ReadJob::Query {
+            request,
+            requester,
+            wrap_hint,
+            query,
+            coverage,
+            is_for_draft,
+        });
     }
 
     fn add_replica(&mut self, rank: usize) {

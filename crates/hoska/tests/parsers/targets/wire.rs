@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use bytes::{Bytes, BytesMut};
-use hoska_wire::frame::{DeviceFrame, EnvelopeBatch, FrontCoded, Refusal, RelayFrame, Replica};
+use hoska_wire::frame::{
+    ComparisonPurpose, DeviceFrame, EnvelopeBatch, FrontCoded, Refusal, RelayFrame, Replica,
+};
 use hoska_wire::network::NETWORK_FORMAT_VERSION;
 use hoska_wire::query::{Answer, Query, Range};
 use hoska_wire::signature::SigningKey;
@@ -93,6 +95,7 @@ pub(super) fn list_frames() -> Vec<Vec<u8>> {
             handle: 0,
             replica: [3; 8],
             known_version: 0,
+            purpose: ComparisonPurpose::Draft,
             ranges: vec![(range, None)],
         },
     ];

@@ -27,6 +27,11 @@ const SETTLING_TIME: Duration = Duration::from_millis(500);
 /// an event whose first copy arrives later, and the digest delta is then wrong until that times
 /// out.
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(2);
+/// The links of a returning relay come up within this time of each other, which covers a dial that
+/// times out. Until then it counts as replicating.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link that keeps returning gets that time at most once in this period.
+const MIN_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What the router knows about a replica apart from its events.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +39,7 @@ pub(crate) enum ReplicaStatus {
     /// Devices cannot compare with it.
     Unreachable,
     /// It is a primary replica, and every primary replica hears every other one.
-    Replicating { is_complete: bool },
+    Replicating { is_complete: bool, is_full: bool },
     /// Only devices may be able to carry events to it or from it.
     Isolated,
 }
@@ -55,6 +60,8 @@ pub(super) struct DigestTracker {
     is_in_agreement: bool,
     /// No entry of a lag or lead is older than this. `None` if there is none.
     oldest_entry_time: Option<Time>,
+    /// When a replica has last joined the others or become reachable again.
+    return_time: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -92,6 +99,7 @@ impl Account {
 impl DigestTracker {
     pub fn set_replicas(&mut self, replicas: impl Iterator<Item = Peer>, now: Time) {
         let mut previous = std::mem::take(&mut self.accounts);
+        let previous_count = previous.len();
         self.accounts.extend(replicas.map(|replica| {
             let account = previous.extract_if(.., |account| account.replica == replica).next();
             account.unwrap_or(Account {
@@ -105,6 +113,9 @@ impl DigestTracker {
             })
         }));
         self.accounts.shrink_to_fit();
+        if (1..self.accounts.len()).contains(&(previous_count - previous.len())) {
+            self.record_return(now);
+        }
         self.is_in_agreement = false;
         if previous.iter().any(|it| it.was_compared_early && it.has_answered) {
             self.discard_reports();
@@ -203,12 +214,15 @@ impl DigestTracker {
         get_status: impl Fn(Peer) -> ReplicaStatus,
     ) -> (Vec<ShortId>, Vec<ReplicaVersion>) {
         let (mut ids, mut digest_delta) = (Vec::new(), None);
+        let has_listed_report = self.accounts.iter().any(|account| account.digest.is_none())
+            && self.list_versions(&get_status).iter().any(|it| !it.replicas.is_empty());
         if let Some(account) = self.accounts.iter_mut().find(|it| it.replica == replica) {
-            account.was_compared_early |= account.digest.is_none();
             ids.extend(account.lag.keys().map(EventId::to_short));
             ids.sort_unstable();
             digest_delta = account.get_digest_delta(self.stream);
-            if digest_delta.is_none() {
+            // Otherwise the reported versions stand in for the replica, whose own is reported later.
+            if digest_delta.is_none() && !has_listed_report {
+                account.was_compared_early = true;
                 return (ids, Vec::new());
             }
         }
@@ -243,6 +257,11 @@ impl DigestTracker {
             return Vec::new();
         }
         let (mut has_lost_replica, mut is_comparison_outdated) = (false, false);
+        let is_back =
+            |it: &Account| !it.is_reachable && get_status(it.replica) != ReplicaStatus::Unreachable;
+        if self.accounts.iter().any(is_back) {
+            self.record_return(now);
+        }
         for account in &mut self.accounts {
             let is_reachable = get_status(account.replica) != ReplicaStatus::Unreachable;
             has_lost_replica |=
@@ -275,6 +294,7 @@ impl DigestTracker {
             if let Some((digest_delta, _)) = entry
                 && self.reported.iter().all(|(other, _)| *other != digest_delta)
                 && consensus.is_none_or(|consensus| consensus == digest_delta)
+                && !self.is_copying(account, &get_status, now)
             {
                 unreported.push(digest_delta);
                 is_lagging |= !account.lag.is_empty();
@@ -322,6 +342,35 @@ impl DigestTracker {
         others.filter(|it| it.count_events() > event_count).count() >= 2
     }
 
+    /// Returns true if two replicas that store more events than that of `account` exchange events with it.
+    /// One of them is honest, so it supplies what that one lacks, and copies what only that one has.
+    /// Its digest delta then changes, and is reported.
+    fn is_copying(
+        &self,
+        account: &Account,
+        get_status: impl Fn(Peer) -> ReplicaStatus,
+        now: Time,
+    ) -> bool {
+        let is_returning = self.return_time.is_some_and(|time| now < time + RETURN_TIMEOUT);
+        let is_source = |other: &&Account| {
+            let is_linked = match (get_status(account.replica), get_status(other.replica)) {
+                (_, ReplicaStatus::Unreachable) => false,
+                (ReplicaStatus::Replicating { .. }, ReplicaStatus::Replicating { is_full, .. }) => {
+                    !is_full
+                }
+                _ => is_returning,
+            };
+            is_linked && other.count_events() > account.count_events()
+        };
+        self.accounts.iter().filter(is_source).count() >= 2
+    }
+
+    fn record_return(&mut self, now: Time) {
+        if self.return_time.is_none_or(|time| now >= time + MIN_RETURN_INTERVAL) {
+            self.return_time = Some(now);
+        }
+    }
+
     fn is_only_report(&self, digest_delta: Option<Digest>) -> bool {
         self.reported.iter().all(|(other, _)| Some(*other) == digest_delta)
     }
@@ -357,8 +406,8 @@ impl DigestTracker {
 /// exchanges events with the third without the help of devices.
 fn find_consensus(digest_deltas: &[Option<(Digest, ReplicaStatus)>]) -> Option<Digest> {
     let entries = digest_deltas.iter().flatten();
-    let complete =
-        entries.filter(|(_, it)| *it == ReplicaStatus::Replicating { is_complete: true });
+    let complete = entries
+        .filter(|(_, it)| matches!(it, ReplicaStatus::Replicating { is_complete: true, .. }));
     let is_shared =
         |digest_delta: &Digest| complete.clone().filter(|it| it.0 == *digest_delta).count() > 1;
     complete.clone().map(|(digest_delta, _)| *digest_delta).find(is_shared)

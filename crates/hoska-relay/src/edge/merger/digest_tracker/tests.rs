@@ -46,6 +46,7 @@ struct Model {
     /// What the edge discards as duplicates, also from before this tracker.
     recent_events: BTreeSet<EventId>,
     is_replicating: bool,
+    is_complete: bool,
     now: Time,
 }
 
@@ -60,7 +61,7 @@ fn draw_event(rng: &mut StdRng) -> EventId {
 impl Model {
     fn get_status(&self) -> ReplicaStatus {
         match self.is_replicating {
-            true => ReplicaStatus::Replicating { is_complete: true },
+            true => ReplicaStatus::Replicating { is_complete: self.is_complete, is_full: false },
             false => ReplicaStatus::Isolated,
         }
     }
@@ -166,6 +167,7 @@ fn subscribers_obtain_every_stored_event_in_any_order_of_changes_and_frames() {
     for seed in 0..3 * PUSH_SEED_COUNT {
         let (mut model, mut rng) = (Model::default(), StdRng::seed_from_u64(seed));
         model.is_replicating = seed % 2 == 1;
+        model.is_complete = seed % 6 != 1;
         for replica in &mut model.replicas {
             replica.unreported = Some(Digest::default());
             replica.events.extend((0..rng.random_range(0..3)).map(|_| draw_event(&mut rng)));
