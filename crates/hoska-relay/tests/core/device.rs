@@ -8,8 +8,8 @@ use hoska_wire::coverage::{Completeness, Coverage};
 use hoska_wire::directory_transfer::{Assembly, DirectoryAssembler};
 use hoska_wire::fragment::{Fragment, MAX_FRAGMENT_LENGTH, Manifest};
 use hoska_wire::frame::{
-    ComparisonPurpose, DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, RelayPrefix, Replica,
-    ReplicaVersion, RequestId, Subscription, SubscriptionMode,
+    ComparisonPurpose, DeviceFrame, FrontCoded, Handle, Refusal, RelayFrame, Replica,
+    ReplicaVersion, RequestId, Subscription, SubscriptionMode, to_relay_prefix,
 };
 use hoska_wire::lease::{Lease, LeaseRequest};
 use hoska_wire::placement::Partition;
@@ -169,9 +169,11 @@ impl Device {
     }
 
     /// Compares the control events of the first subscription.
-    pub fn send_comparison(&mut self, replica: RelayPrefix, purpose: ComparisonPurpose) -> usize {
+    pub fn send_comparison(&mut self, replica: RelayId, purpose: ComparisonPurpose) -> usize {
         let (request_id, ranges) =
             (self.add_outcome(), vec![(build_full_range(Class::Control), None)]);
+        self.outcomes[request_id as usize].replica = Some(replica);
+        let replica = to_relay_prefix(&replica);
         self.send_frame(&DeviceFrame::Compare {
             request_id,
             handle: 0,

@@ -3,7 +3,6 @@
 use hoska_relay::Limits;
 use hoska_wire::frame::{
     ComparisonPurpose, DeviceFrame, Refusal, Replica, Subscription, SubscriptionMode,
-    to_relay_prefix,
 };
 use hoska_wire::{Class, Topic};
 
@@ -105,7 +104,7 @@ fn comparison_of_a_draft_passes_those_of_its_own_and_of_other_connections() {
     let devices = [(); 8].map(|()| cluster.connect_subscriber(edge, group.topic));
     cluster.run_seconds(70);
     cluster.nodes[edge].relay.as_mut().unwrap().set_saturated(true);
-    let replica = to_relay_prefix(&cluster.get_id(replica));
+    let replica = cluster.get_id(replica);
     for device in devices.into_iter().flat_map(|device| [device; 120]) {
         cluster.devices[device].send_comparison(replica, ComparisonPurpose::CatchUp);
     }

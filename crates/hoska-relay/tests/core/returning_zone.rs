@@ -19,7 +19,8 @@ struct Partition {
     message: Envelope,
 }
 
-fn start_partition(has_omitting_survivor: bool) -> Partition {
+/// Each of `other_count` further groups gets a key outside the zone, which prolongs the scans.
+fn start_partition(has_omitting_survivor: bool, other_count: u64) -> Partition {
     let mut cluster = Cluster::start_with_zones(9, 3, Limits::default());
     let group = cluster.create_group(1);
     let mut survivors = cluster.rank_relays(group.topic)[..3].to_vec();
@@ -28,12 +29,14 @@ fn start_partition(has_omitting_survivor: bool) -> Partition {
     if has_omitting_survivor {
         cluster.omit_event(survivors[0], message.id());
     }
+    let mut others = Vec::from_iter((0..other_count).map(|seed| cluster.create_group(2 + seed)));
     let device = cluster.connect_follower(survivors[0], group.topic);
     cluster.isolate_relays(&ZONE);
     cluster.run_seconds(12);
     let signers = cluster.save_events(ZONE[0], std::slice::from_ref(&message));
     assert!(signers.iter().all(|relay| ZONE.contains(relay)));
     cluster.save_events(0, &group.create_messages(5));
+    others.iter_mut().for_each(|other| _ = cluster.save_events(0, &[other.rotate_key()]));
     cluster.run_seconds(30);
     assert!(!cluster.devices[device].known_ids.contains(&message.id()));
     Partition { cluster, group, survivors, device, message }
@@ -42,7 +45,7 @@ fn start_partition(has_omitting_survivor: bool) -> Partition {
 #[test]
 fn message_of_the_zone_is_copied_before_the_scan_has_covered_any_partition() {
     let Partition { mut cluster, survivors: [survivor, _], device, message, .. } =
-        start_partition(false);
+        start_partition(false, 600);
     let event_count = cluster.get_status(survivor).event_count;
     cluster.cuts.clear();
     let mut max_count = 0;
@@ -57,14 +60,14 @@ fn message_of_the_zone_is_copied_before_the_scan_has_covered_any_partition() {
 
 #[test]
 fn message_of_the_zone_passes_a_survivor_that_omits_it() {
-    let Partition { mut cluster, device, message, .. } = start_partition(true);
+    let Partition { mut cluster, device, message, .. } = start_partition(true, 0);
     cluster.cuts.clear();
     cluster.wait_for_event(device, &message);
 }
 
 #[test]
 fn message_of_the_zone_arrives_after_its_relays_have_restarted() {
-    let Partition { mut cluster, device, message, .. } = start_partition(true);
+    let Partition { mut cluster, device, message, .. } = start_partition(true, 0);
     ZONE.iter().for_each(|relay| cluster.restart_relay(*relay));
     cluster.cuts.clear();
     cluster.wait_for_event(device, &message);
@@ -73,7 +76,8 @@ fn message_of_the_zone_arrives_after_its_relays_have_restarted() {
 #[test]
 fn message_of_the_zone_arrives_whichever_frame_of_the_first_links_is_lost() {
     for step_count in (0..40).step_by(2) {
-        let Partition { mut cluster, group, survivors, device, message } = start_partition(false);
+        let Partition { mut cluster, group, survivors, device, message } =
+            start_partition(false, 0);
         cluster.cuts.clear();
         cluster.run_steps(step_count);
         cluster.isolate_relays(&ZONE);
@@ -88,7 +92,7 @@ fn message_of_the_zone_arrives_whichever_frame_of_the_first_links_is_lost() {
 
 #[test]
 fn replica_that_returns_only_to_the_edge_is_reported() {
-    let Partition { mut cluster, group, survivors, message, .. } = start_partition(false);
+    let Partition { mut cluster, group, survivors, message, .. } = start_partition(false, 0);
     let edge = (0..9).find(|relay| !ZONE.contains(relay) && !survivors.contains(relay)).unwrap();
     let device = cluster.connect_follower(edge, group.topic);
     cluster.cuts.retain(|(sender, receiver)| ![sender, receiver].contains(&&edge));
