@@ -47,9 +47,9 @@ class Scenario:
     def __init__(self, environment: Environment, old_binary: str) -> None:
         self.environment = environment
         self.network = Network(environment, RELAY_COUNT, old_binary, ZONE_COUNT).start()
-        names = ("amina", "bao", "carlos", "dana", "erin", "farid")
+        names = ("amina", "bao", "carlos", "dana", "erin", "farid", "gita")
         users = [self.network.create_device(name).start() for name in names]
-        self.amina, self.bao, self.carlos, self.dana, self.erin, self.farid = users
+        self.amina, self.bao, self.carlos, self.dana, self.erin, self.farid, self.gita = users
         self.laptop, self.lost = (
             self.network.create_device(name, ["--link"]).start() for name in ("laptop", "lost")
         )
@@ -101,7 +101,8 @@ class Scenario:
         self.dana.stop()
         self.dana.start(offline=True)
         for index in range(GROUP_COUNT):
-            group_id = amina.create_group(f"Group {index}", [bao, carlos, self.dana, self.erin])
+            members = [bao, carlos, self.dana, self.erin, self.gita]
+            group_id = amina.create_group(f"Group {index}", members)
             self.texts[group_id] = []
             for sender in (amina, bao, carlos, self.lost):
                 sender.wait_until_joined(group_id, TIMEOUT_S)
@@ -119,7 +120,7 @@ class Scenario:
         for group_id in self.texts:
             amina.remove_member(group_id, carlos.get_user_id())
             self.send_text(amina, group_id, f"{SECRET_PREFIX} before the upgrade")
-        self.wait_for_texts(amina, self.laptop, bao, self.erin)
+        self.wait_for_texts(amina, self.laptop, bao, self.erin, self.gita)
         for device in (amina, self.laptop, bao, self.erin):
             device.wait_until_all_saved(TIMEOUT_S)
 
@@ -151,7 +152,29 @@ class Scenario:
         self.send_file(self.bao, f"{SECRET_PREFIX}-queued-file")
         states = Counter(it.get_operation(id)["state"] for it, id in self.operations[first_index:])
         require(states.keys() == {"queued"}, f"the drafts have the states {states}")
-        self.amina.add_members(self.group_id, [self.farid])
+
+    def queue_changes(self) -> None:
+        """Each of the first four groups gets another kind of change, and the last an addition."""
+        amina, gita, group_ids = self.amina, self.gita, list(self.texts)
+        path = f"/v1/groups/{group_ids[0]}/members/{self.bao.get_user_id()}/role"
+        amina.request_json("PUT", path, {"role": "admin"})
+        amina.request_json("PUT", f"/v1/groups/{group_ids[1]}/name", {"name": "Renamed"})
+        amina.remove_member(group_ids[2], gita.get_user_id())
+        gita.remove_member(group_ids[3], gita.get_user_id())
+        amina.add_members(self.group_id, [self.farid])
+
+    def wait_for_changes(self) -> None:
+        group_ids, reader = list(self.texts), self.erin
+        bao_id, gita_id = self.bao.get_user_id(), self.gita.get_user_id()
+        conditions = {
+            "promotion": lambda: reader.get_member_roles(group_ids[0])[bao_id] == "admin",
+            "rename": lambda: reader.get_group_names()[group_ids[1]] == "Renamed",
+            "removal": lambda: gita_id not in reader.get_member_roles(group_ids[2]),
+            "leave": lambda: gita_id not in reader.get_member_roles(group_ids[3]),
+            "addition": lambda: self.group_id in self.farid.get_group_names(),
+        }
+        for name, condition in conditions.items():
+            wait_until(condition, f"the queued {name} has taken effect", TIMEOUT_S)
 
     def upgrade_network(self, is_control: bool) -> None:
         """Steps 1 and 2 of the changelog. Half of the processes are killed instead of stopped."""
@@ -159,6 +182,7 @@ class Scenario:
         for index, relay in enumerate(network.relays):
             relay.stop() if index % 2 else relay.process.kill()
         self.queue_drafts()
+        self.queue_changes()
         network.binary = self.environment.binary
         if not is_control:
             network.start()
@@ -198,7 +222,7 @@ class Scenario:
     def check_delivery(self) -> None:
         for sender, operation_id in self.operations:
             sender.wait_until_saved(operation_id, TIMEOUT_S)
-        self.farid.wait_until_joined(self.group_id, TIMEOUT_S)
+        self.wait_for_changes()
         for sender in (self.amina, self.laptop, self.bao, self.erin):
             for group_id in self.texts:
                 text = f"{SECRET_PREFIX} after the upgrade from {sender.name}"
@@ -234,7 +258,7 @@ class Scenario:
     def check_confidentiality(self) -> None:
         """The excluded devices and the new member get every event that the admin has."""
         lines = self.amina.export_lines()
-        for device in (self.carlos, self.lost, self.farid):
+        for device in (self.carlos, self.lost, self.farid, self.gita):
             device.import_lines(lines)
         time.sleep(1)
         for group_id in self.texts:
@@ -243,6 +267,9 @@ class Scenario:
                 require(not leaks, f"{device.name} reads {leaks}")
                 actual = get_membership(device, group_id)
                 require(actual == expected, f"{device.name} is {actual}; expected {expected}")
+        for group_id in list(self.texts)[2:4]:
+            leaks = [it for it in self.gita.get_texts(group_id) if "after the upgrade" in it]
+            require(not leaks, f"gita reads {leaks}")
         texts = set(self.farid.get_texts(self.group_id))
         later = {it for it in self.texts[self.group_id] if "after the upgrade" in it}
         # The drafts of devices other than the adding one are concurrent with the addition.

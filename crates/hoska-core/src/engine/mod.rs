@@ -360,6 +360,7 @@ impl Engine {
             transaction.uploads.load_upload_number()?;
             uploads::queue_migrated_files(transaction)?;
             read_state::mark_migrated_urgent_messages(transaction)?;
+            lookups::track_migrated_grants(transaction)?;
             lookups::load_blocked_groups(transaction)?;
             lookups::repeat_all_grant_lookups(transaction)?;
             recovery::load_recovery_inbox(transaction)?;

@@ -152,6 +152,20 @@ pub fn track_unsaved_grant(
     track_grant(transaction, topic, inbox, outcome)
 }
 
+/// Records the queued additions of a store before version 4. Without a row in `unsaved_grants`, an
+/// addition would wait for a lookup that nothing requests.
+pub fn track_migrated_grants(transaction: &mut Transaction) -> Result<(), Error> {
+    let query = "SELECT 1 FROM unsaved_grants WHERE topic = ? AND user = ?";
+    for topic in queued_changes::list_groups_with_changes(transaction)? {
+        for (contact, _) in queued_changes::list_queued_grants(transaction, topic)? {
+            if !transaction.gate.has_row(query, (topic.0, contact.log.user_id().0))? {
+                track_unsaved_grant(transaction, topic, &RevocationInbox::new(&contact.log), None)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Returns the outcome of the last lookup for the queued grant of `user`, if one has ended.
 pub fn find_lookup_outcome(
     transaction: &Transaction,

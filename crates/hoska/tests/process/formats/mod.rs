@@ -17,6 +17,7 @@
 
 mod check;
 mod copies;
+mod queued_additions;
 mod snapshot;
 mod texts;
 mod versions;
