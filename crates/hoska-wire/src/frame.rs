@@ -225,8 +225,8 @@ pub enum RelayFrame {
     Heartbeat,
     /// The last frame of a connection.
     Close(Refusal),
-    /// The relays to which this one has no link. It is sent after [`RelayFrame::Welcome`] unless
-    /// empty, and after each change.
+    /// The relays to which this one has no link. The list is empty until this frame first
+    /// arrives, and short-lived changes may be omitted.
     Unreachable(Vec<RelayId>),
     /// The device's `Hello` has named a newer directory than this relay has. It lacks the
     /// revocations from this index on.

@@ -82,6 +82,16 @@ impl Session {
         self.record_fingerprint_change(handle, now);
     }
 
+    /// Expedites the next lease if the last one has excluded a subscription in `partitions`.
+    fn end_exclusion(&mut self, partitions: PartitionSet) {
+        let Some(state) = &self.requests.lease else { return };
+        let partitions = partitions & state.excluded_partitions;
+        let mut topics = self.requests.subscriptions.values();
+        if !partitions.is_empty() && topics.any(|topic| partitions.contains(get_partition(topic))) {
+            self.lease_schedule.expedite();
+        }
+    }
+
     fn record_fingerprint_change(&mut self, handle: Handle, now: Time) {
         let subscription_count = self.requests.subscriptions.len();
         let Some(state) = &mut self.requests.lease else { return };
@@ -133,8 +143,9 @@ impl Shard {
         now: Time,
     ) {
         let previous = std::mem::replace(&mut self.lease_basis, basis);
-        if !(previous.excluded_partitions - basis.excluded_partitions).is_empty() {
-            self.sessions.iter_mut().for_each(|(_, session)| session.lease_schedule.expedite());
+        let included = previous.excluded_partitions - basis.excluded_partitions;
+        if !included.is_empty() {
+            self.sessions.iter_mut().for_each(|(_, session)| session.end_exclusion(included));
         }
         for (topic, fingerprint) in fingerprints {
             let Some(state) = self.topics.get_mut(&topic) else { continue };

@@ -21,6 +21,7 @@ mod scheduler;
 mod session;
 mod takeover;
 mod turns;
+mod unreachable;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use hoska_wire::frame::{Refusal, RelayFrame};
 use hoska_wire::signature::PublicKey;
-use hoska_wire::{RelayId, ShortId, Topic};
+use hoska_wire::{ShortId, Topic};
 
 use self::capacity::Candidates;
 pub(crate) use self::coordinator::Coordinator;
@@ -41,6 +42,7 @@ use self::scheduler::{Scheduler, WriteState};
 use self::session::{Phase, Session};
 use self::takeover::Takeovers;
 use self::turns::Turns;
+use self::unreachable::UnreachableReports;
 use crate::context::Context;
 use crate::endpoint::{
     ConnectionKey, ConnectionTable, Endpoint, OutputState, TICK_INTERVAL, Time, Traffic,
@@ -68,7 +70,7 @@ pub(crate) struct Shard {
     index: usize,
     topology: Arc<Topology>,
     is_directory_confirmed: bool,
-    unreachable_relays: Vec<RelayId>,
+    unreachable_reports: UnreachableReports,
     takeovers: Takeovers,
     sessions: ConnectionTable<Session>,
     topics: HashMap<Topic, TopicState>,
@@ -103,7 +105,7 @@ impl Shard {
             context,
             index,
             topology,
-            unreachable_relays: Vec::new(),
+            unreachable_reports: UnreachableReports::default(),
             takeovers: Takeovers::default(),
             sessions: ConnectionTable::default(),
             topics: HashMap::default(),
@@ -203,10 +205,7 @@ impl Endpoint for Shard {
             }
             ShardInput::Topology(topology) => self.adopt_topology(topology, now),
             ShardInput::DirectoryConfirmed => self.is_directory_confirmed = true,
-            ShardInput::Unreachable(relays) => {
-                self.send_to_all(&RelayFrame::Unreachable(relays.clone()), now);
-                self.unreachable_relays = relays;
-            }
+            ShardInput::Unreachable(relays) => self.set_unreachable_relays(relays, now),
             ShardInput::LeaseBasis(basis, fingerprints) => {
                 self.update_lease_basis(*basis, fingerprints, now)
             }
@@ -266,6 +265,7 @@ impl Endpoint for Shard {
         self.advance_turns(now);
         self.close_excess_connections(now);
         self.sweep_sessions(now);
+        self.advance_unreachable_reports(now);
     }
 
     fn get_deadline(&self) -> Time {

@@ -131,6 +131,7 @@ impl Shard {
                 codec::write_frame(&session.requests.turn.build_notice(now), buffer);
             }
         }
+        self.unreachable_reports.write_report(session, has_frames || has_lease, buffer);
         if has_lease {
             self.write_lease(connection, buffer, now);
         }

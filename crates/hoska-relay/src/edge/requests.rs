@@ -90,10 +90,6 @@ impl Shard {
                     let first_index = self.topology.signed().count_revocations();
                     self.send_response(connection, &RelayFrame::DirectoryRequest(first_index), now);
                 }
-                if !self.unreachable_relays.is_empty() {
-                    let frame = RelayFrame::Unreachable(self.unreachable_relays.clone());
-                    self.send_response(connection, &frame, now);
-                }
             }
             (Phase::AwaitingHello, _) => return Err(Refusal::Unauthorized),
             (_, DeviceFrame::Hello { .. } | DeviceFrame::Delegation(_)) => {

@@ -16,6 +16,7 @@ use super::quota::{SharedQuota, check_delay};
 use super::scheduler::{WriteSchedule, WriteState};
 use super::takeover::PartnerState;
 use super::turns::TurnState;
+use super::unreachable::ReportState;
 use super::{ANNOUNCE_TICKS, Shard};
 use crate::endpoint::{TICK_INTERVAL, Time};
 use crate::message::DeviceQuery;
@@ -47,6 +48,7 @@ pub(super) struct Session {
     /// The last write that the sweep has started. The answers to pings do not count.
     last_sweep_write: Time,
     pub lease_schedule: LeaseSchedule,
+    pub report: ReportState,
     pub requests: Box<RequestState>,
 }
 
@@ -132,6 +134,7 @@ impl Session {
             last_write: now,
             last_sweep_write: now,
             lease_schedule: LeaseSchedule::default(),
+            report: ReportState::default(),
             requests,
         }
     }
@@ -140,7 +143,7 @@ impl Session {
         (&self.requests.client_key).into()
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.heartbeat_count >= IDLE_HEARTBEAT_COUNT
     }
 

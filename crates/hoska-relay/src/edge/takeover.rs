@@ -76,6 +76,10 @@ fn index_cache(cache: &VecDeque<(Time, Arc<EventBatch>)>, shard: usize) -> Cache
 }
 
 impl PartnerState {
+    pub fn get_relay(&self) -> Option<RelayPrefix> {
+        self.partner.map(|partner| partner.relay)
+    }
+
     /// Records that the device has chosen the mode of all subscriptions itself. No takeover follows
     /// until it names an edge again, because the end of one would revert that mode.
     pub fn record_mode(&mut self, now: Time) {

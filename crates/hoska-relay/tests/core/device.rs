@@ -50,6 +50,8 @@ pub struct Device {
     pub announced: Vec<ShortId>,
     pub broadcasts: Vec<Bytes>,
     pub unreachable_relays: Vec<RelayId>,
+    /// The writes of the relay to this connection.
+    pub write_count: usize,
     /// The frames that have asked for a comparison.
     pub resync_count: usize,
     pub heartbeat_count: usize,
@@ -208,6 +210,7 @@ impl Device {
 
     pub fn receive_bytes(&mut self, bytes: &[u8]) {
         self.received_length += bytes.len();
+        self.write_count += usize::from(!bytes.is_empty());
         self.input.extend_from_slice(bytes);
         while let Some(payload) = codec::split_frame(&mut self.input).unwrap() {
             self.handle_frame(codec::decode(&payload).unwrap());

@@ -28,4 +28,5 @@ mod saving;
 #[path = "../support/mod.rs"]
 mod support;
 mod suspicion;
+mod unreachable_reports;
 mod upgrade;
