@@ -27,6 +27,7 @@ pub enum Entry {
     Refused {
         send: SendIndex,
         time: Micros,
+        error: String,
     },
     /// The device reported the message as saved on `relay_count` distinct relays.
     Saved {

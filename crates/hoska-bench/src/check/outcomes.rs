@@ -221,11 +221,11 @@ impl DeviceCheck<'_> {
                         self.add_violation(Promise::Saved, description);
                     }
                 }
-                Entry::Refused { send, time } if refused.insert(send) => {
+                Entry::Refused { send, time, ref error } if refused.insert(send) => {
                     answered.insert(send);
                     if time >= origin {
                         let window = schedule.get_window(time - origin);
-                        self.measurements.get_window(window).refused_count += 1;
+                        self.measurements.get_window(window).add_refusal(error);
                     }
                 }
                 Entry::SealedUnsynced { send } if unsynced.insert(send) => {

@@ -479,7 +479,7 @@ fn every_missing_delivery_has_a_cause() {
     run.edit_entries(run.schedule.get_send(send).device, |entries| {
         entries
             .retain(|entry| !matches!(*entry, Entry::Saved { send: saved, .. } if saved == send));
-        entries.push(Entry::Refused { send, time: 0 });
+        entries.push(Entry::Refused { send, time: 0, error: String::new() });
     });
     assert_eq!(run.count_missing_deliveries(), [(MissingCause::SendRefused, 1)]);
 }
@@ -608,7 +608,9 @@ fn unsaved_send_needs_an_explicit_refusal() {
         entries.retain(|it| !matches!(it, Entry::Saved { send: 0, .. }))
     });
     run.assert_violations(&[Promise::RefuseNeverLose]);
-    run.edit_entries(sender, |entries| entries.push(Entry::Refused { send: 0, time: 0 }));
+    run.edit_entries(sender, |entries| {
+        entries.push(Entry::Refused { send: 0, time: 0, error: String::new() })
+    });
     run.assert_violations(&[]);
 }
 

@@ -152,8 +152,8 @@ impl Application {
                         self.append(&Entry::Failed { send, time, error })?;
                         unsaved.remove(&send);
                     }
-                    (_, Some(_)) if !state.is_refusal_recorded => {
-                        self.append(&Entry::Refused { send, time })?;
+                    (_, Some(error)) if !state.is_refusal_recorded => {
+                        self.append(&Entry::Refused { send, time, error })?;
                         unsaved.insert(send, UnsavedSend { is_refusal_recorded: true, ..state });
                     }
                     _ => {}

@@ -181,7 +181,9 @@ impl Client {
         let mut measurements = self.shared.lock_measurements();
         let window = measurements.get_window(self.shared.workload.schedule.get_window(time));
         window.saved_count += u64::from(answer == PublishState::Saved);
-        window.refused_count += u64::from(answer == PublishState::Refused);
+        if answer == PublishState::Refused {
+            window.add_refusal("refused");
+        }
     }
 
     fn handle_delivery(&mut self, envelope: &[u8], time: Micros) {

@@ -107,8 +107,8 @@ pub struct Window {
     pub latency: Histogram,
     /// The sends that became saved in the window.
     pub saved_count: u64,
-    /// The sends whose first refusal came in the window.
-    pub refused_count: u64,
+    /// The sends whose first refusal came in the window, by its text.
+    pub refusals: BTreeMap<String, u64>,
     /// The saved sends of the window that are labelled `sealed_unsynced`.
     pub sealed_unsynced_count: u64,
     /// The connections of devices that were open at the end of the window.
@@ -198,7 +198,9 @@ impl Measurements {
             let merged = self.get_window(index);
             merged.latency.merge(&window.latency);
             merged.saved_count += window.saved_count;
-            merged.refused_count += window.refused_count;
+            for (error, count) in window.refusals {
+                *merged.refusals.entry(error).or_default() += count;
+            }
             merged.sealed_unsynced_count += window.sealed_unsynced_count;
             merged.connection_count += window.connection_count;
             merged.dial_count += window.dial_count;
@@ -236,6 +238,19 @@ impl Measurements {
         self.relays.extend(other.relays);
         self.nodes.extend(other.nodes);
         self
+    }
+}
+
+impl Window {
+    /// Omits the words of `error` that have digits, so that IDs and delays do not split a cause.
+    pub fn add_refusal(&mut self, error: &str) {
+        let words = error.split(' ');
+        let words = words.map(|it| if it.contains(char::is_numeric) { "N" } else { it });
+        *self.refusals.entry(Vec::from_iter(words).join(" ")).or_default() += 1;
+    }
+
+    pub fn count_refusals(&self) -> u64 {
+        self.refusals.values().sum()
     }
 }
 

@@ -111,6 +111,8 @@ pub struct WindowFigures {
     pub latency_ms: Quantiles,
     pub saved_per_second: f64,
     pub refused_per_second: f64,
+    /// The number of sends with each text of a first refusal.
+    pub refusals: BTreeMap<String, u64>,
     pub sealed_unsynced_count: u64,
     /// At the end of the window.
     pub connections_per_device: f64,
@@ -180,7 +182,11 @@ impl Report {
             messages_per_second: message_count as f64 / duration_s,
             deliveries_per_second: delivery_count / duration_s,
             deliveries_per_relay_cpu_second: delivery_count / relay_cpu_seconds,
-            refused_count: measurements.windows.values().map(|window| window.refused_count).sum(),
+            refused_count: measurements
+                .windows
+                .values()
+                .map(|window| window.count_refusals())
+                .sum(),
             devices: (scenario.clients == ClientMode::Devices)
                 .then(|| summarize_devices(schedule, &measurements)),
             catch_ups: summarize_catch_ups(&scenario, &measurements),
@@ -216,7 +222,8 @@ fn summarize_windows(
             start_s,
             latency_ms: Quantiles::new(&window.latency, 1e3),
             saved_per_second: window.saved_count as f64 / length_s,
-            refused_per_second: window.refused_count as f64 / length_s,
+            refused_per_second: window.count_refusals() as f64 / length_s,
+            refusals: window.refusals.clone(),
             sealed_unsynced_count: window.sealed_unsynced_count,
             connections_per_device: window.connection_count as f64 / schedule.devices.len() as f64,
             dials_per_second: window.dial_count as f64 / length_s,
