@@ -150,6 +150,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [time-budget.md](time-budget.md): Slack in the ten-second promise
 - [transfers.md](transfers.md): Uploads under loss, two-way traffic and fragments
 - [typed-text-and-rosters.md](typed-text-and-rosters.md): Typed text and rosters
+- [unreachable-reports.md](unreachable-reports.md): Reports of unreachable relays
 - [unsent-input.md](unsent-input.md): Compositions and queued sends
 - [unverifiable-claims.md](unverifiable-claims.md): Imports, notices and resets that a device cannot verify
 - [uplink-congestion.md](uplink-congestion.md): Sharing a relay's uplink

@@ -1,0 +1,36 @@
+# Reports of unreachable relays
+
+## The problem
+
+1.1M sync clients [never finished joining 120 relays](fleet-and-120-relays.md#the-collapse). Each relay made 21,000 writes per second without any message. The suspect was that
+every change of a relay's unreachable set was written at once to all its connections.
+
+Counts on one machine confirm that, and show a multiplier that I had missed. Any frame but a heartbeat returns an idle edge connection to six heartbeats at 0.8 s.
+So a change cost up to seven writes, and one change in 5 s kept every edge connection active. For 8,600 of them that is 10,700 writes per second before the reports themselves.
+
+## The change
+
+- A shard keeps only the newest list, and each connection the one that it was sent. The list joins the connection's next write. A change that is undone before then costs nothing.
+- It causes a write at once only if it newly names the device's other relay, which concerns one connection in as many as there are relays.
+- The others wait in a queue, of which a shard writes 16 per tick: 1,280 per second on a four-core relay. A congested uplink writes none. An idle connection has a lease every 8.4 s anyway.
+- An idle connection stays idle, because `Idle` follows the report. No frame changed.
+
+I did not filter the list by the nine candidates of each subscription, as I had planned. With 12 subscriptions and 120 relays, about 60% of the connections would pass that filter.
+A device also uses the whole list to choose relays and for lookups.
+
+**A second write to all connections:** when any partition's exclusion from leases ended, every connection got a lease within a second. Now only those do whose last lease had excluded one of their subscriptions.
+A new directory is still written to all at once. That follows the operator's commands, and not failures.
+
+Liveness needed no change. The router runs only a shard's cheap inputs, with at most eight writes, so probes wait behind device writes only for the machine's cores and network.
+
+## Counts
+
+| | Before | After |
+|---|---|---|
+| Virtual clock, 2,000 idle connections, five failures 0.1 s apart: writes | 22,000 | Under 2,500 |
+| Leases to an unaffected connection when an exclusion ends | 1 | 0 |
+| 24 relays, 3,290 storeless clients, no messages; writes per relay and second without a failure | 33, 36 | 39 to 43 |
+| The same while a relay is paused every 4 s for 5 s, in the busiest 15 s | 306, 331 | 217, 209 |
+
+The last two rows are two runs each, at a load average of 60 to 260. Those relays have 290 connections, so the limit on the rate never applies, and the gain is that of the heartbeats alone.
+Of the remaining writes, half are reports, a fifth leases, and the rest the failovers of the paused relays' devices. One machine did not reproduce the collapse.
