@@ -9,8 +9,10 @@ use std::path::Path;
 use hoska_base::Error;
 use rusqlite::ffi::{self, sqlite3_file};
 
-/// A VFS needs to support no longer read or write than that of the largest page.
-const MAX_TRANSFER_LENGTH: usize = 64 << 10;
+/// A VFS needs to support no longer read than that of the largest page.
+const MAX_READ_LENGTH: usize = 64 << 10;
+/// Linux caches a longer write in one large folio, all of which each later write and sync would process.
+const MAX_WRITE_LENGTH: usize = 4096;
 
 /// Calls a method of the open file, and returns its status.
 macro_rules! call {
@@ -77,8 +79,8 @@ impl VfsFile {
     /// Reads the first `length` bytes, which must exist.
     pub fn read_prefix(&mut self, length: usize) -> Result<Vec<u8>, Error> {
         let mut bytes = vec![0; length];
-        let offsets = (0..).step_by(MAX_TRANSFER_LENGTH);
-        for (offset, part) in offsets.zip(bytes.chunks_mut(MAX_TRANSFER_LENGTH)) {
+        let offsets = (0..).step_by(MAX_READ_LENGTH);
+        for (offset, part) in offsets.zip(bytes.chunks_mut(MAX_READ_LENGTH)) {
             check_status(call!(
                 self,
                 xRead(part.as_mut_ptr().cast(), part.len() as c_int, offset)
@@ -89,8 +91,8 @@ impl VfsFile {
 
     /// Writes all of `bytes` at `offset`.
     pub fn write_at(&mut self, bytes: &[u8], offset: usize) -> Result<(), Error> {
-        let offsets = (offset as i64..).step_by(MAX_TRANSFER_LENGTH);
-        offsets.zip(bytes.chunks(MAX_TRANSFER_LENGTH)).try_for_each(|(offset, part)| {
+        let offsets = (offset as i64..).step_by(MAX_WRITE_LENGTH);
+        offsets.zip(bytes.chunks(MAX_WRITE_LENGTH)).try_for_each(|(offset, part)| {
             check_status(call!(self, xWrite(part.as_ptr().cast(), part.len() as c_int, offset)))
         })
     }
