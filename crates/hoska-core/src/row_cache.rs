@@ -17,8 +17,18 @@ pub trait CachedRow: Default {
     fn store(&self, tables: &Tables<'_>, key: Self::Key) -> Result<(), Error>;
 }
 
-#[derive(Default)]
-pub struct RowCache<R: CachedRow>(HashMap<<R as CachedRow>::Key, R>);
+pub struct RowCache<R: CachedRow> {
+    rows: Vec<(R::Key, R)>,
+    indices: HashMap<R::Key, usize>,
+    /// Of the row that was edited last. The next event usually edits it too, and keys are long to hash.
+    last_index: usize,
+}
+
+impl<R: CachedRow> Default for RowCache<R> {
+    fn default() -> Self {
+        Self { rows: Vec::new(), indices: HashMap::default(), last_index: 0 }
+    }
+}
 
 impl<R: CachedRow> RowCache<R> {
     /// Returns a copy of the row with `key`.
@@ -26,23 +36,30 @@ impl<R: CachedRow> RowCache<R> {
     where
         R: Clone,
     {
-        match self.0.get(&key) {
-            Some(row) => Ok(row.clone()),
+        match self.indices.get(&key) {
+            Some(&index) => Ok(self.rows[index].1.clone()),
             None => Ok(R::load(tables, key)?.unwrap_or_default()),
         }
     }
 
     /// Returns the row with `key`, which [`Self::flush`] writes back.
     pub fn edit_row(&mut self, tables: &Tables<'_>, key: R::Key) -> Result<&mut R, Error> {
-        Ok(match self.0.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(R::load(tables, key)?.unwrap_or_default()),
-        })
+        if self.rows.get(self.last_index).is_none_or(|(last_key, _)| *last_key != key) {
+            self.last_index = match self.indices.entry(key) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => {
+                    self.rows.push((key, R::load(tables, key)?.unwrap_or_default()));
+                    *entry.insert(self.rows.len() - 1)
+                }
+            };
+        }
+        Ok(&mut self.rows[self.last_index].1)
     }
 
     /// Stores the rows in key order, so that the file does not depend on the seed of the hash.
     pub fn flush(&mut self, tables: &Tables<'_>) -> Result<(), Error> {
-        let mut rows = Vec::from_iter(self.0.drain());
+        let mut rows = std::mem::take(&mut self.rows);
+        self.indices.clear();
         rows.sort_unstable_by_key(|(key, _)| *key);
         rows.iter().try_for_each(|(key, row)| row.store(tables, *key))
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use const_format::formatcp;
 use foldhash::HashSet;
 use hoska_wire::{EventId, Topic};
-use rusqlite::Connection;
+use rusqlite::{CachedStatement, Connection};
 
 use crate::counters::{Counters, Counts};
 use crate::feed::{Change, IS_OUTCOME};
@@ -27,6 +27,8 @@ pub struct Batch<'a> {
     pub(crate) unresolved: HashSet<EventId>,
     pub(crate) outcomes: OutcomeCache,
     pub(crate) filter: AbsenceFilter,
+    /// The insertion of a feed entry, which stays out of the statement cache after its first use.
+    pub(crate) entry_insertion: Option<CachedStatement<'a>>,
     has_savepoint: bool,
     is_committed: bool,
 }
@@ -49,6 +51,7 @@ impl<'a> Batch<'a> {
             held_counts: BTreeMap::new(),
             unresolved: HashSet::default(),
             filter: AbsenceFilter::default(),
+            entry_insertion: None,
             has_savepoint,
             is_committed: false,
         })

@@ -256,10 +256,12 @@ impl Batch<'_> {
         let sequence = (skipped_count > 0).then_some(self.counters.last_sequence);
         let payload = position.is_none().then_some(payload);
         // OR ROLLBACK spares SQLite the statement journal that undoing one insert would need.
-        self.execute(
-            "INSERT OR ROLLBACK INTO gate_log VALUES (?, ?, ?, ?, ?, ?)",
-            (sequence, change as u8, id.0, annotation, position, payload),
-        )?;
+        let insert = "INSERT OR ROLLBACK INTO gate_log VALUES (?, ?, ?, ?, ?, ?)";
+        let statement = match &mut self.entry_insertion {
+            Some(statement) => statement,
+            empty => empty.insert(self.tables.connection.prepare_cached(insert)?),
+        };
+        statement.execute((sequence, change as u8, id.0, annotation, position, payload))?;
         Ok(())
     }
 }

@@ -33,7 +33,8 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // Short values then need no reallocation.
+    let mut buffer = Vec::with_capacity(64);
     encode_into(value, &mut buffer);
     buffer
 }

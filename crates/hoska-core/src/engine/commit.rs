@@ -70,7 +70,7 @@ impl Engine {
     /// Admits envelopes from a relay.
     pub(crate) fn commit_arrivals(
         &mut self,
-        envelopes: Vec<Envelope>,
+        envelopes: &[Envelope],
         priority: Priority,
     ) -> Result<(), Error> {
         self.tune_store(envelopes.len())?;
@@ -79,10 +79,10 @@ impl Engine {
         let is_replayable = !self.sync_state.is_grouping
             && self.gate.get_counts().pending == 0
             && envelopes.iter().all(is_message);
-        let record = is_replayable.then(|| self.redo_log.build_record(&envelopes)).flatten();
+        let record = is_replayable.then(|| self.redo_log.build_record(envelopes)).flatten();
         self.transact_with_record(record, |transaction| {
             transaction.priority = priority;
-            reviews::verify_imports(transaction, &envelopes)?;
+            reviews::verify_imports(transaction, envelopes)?;
             if !envelopes.iter().all(is_message) {
                 rounds::record_relay_contact(transaction)?;
             }
@@ -346,7 +346,7 @@ impl Engine {
             self.run_operation(
                 true,
                 true,
-                |transaction| ingest::admit_all(transaction, envelopes, Source::Relay),
+                |transaction| ingest::admit_all(transaction, &envelopes, Source::Relay),
                 &mut None,
             )?;
         }

@@ -187,7 +187,7 @@ impl Engine {
 
     fn commit_import(
         &mut self,
-        envelopes: Vec<Envelope>,
+        envelopes: &[Envelope],
         foreign_topics: &BTreeSet<Topic>,
         priority: Priority,
     ) -> Result<ImportCounts, Error> {
@@ -197,15 +197,15 @@ impl Engine {
             transaction.priority = priority;
             let first_epochs = find_first_new_epochs(
                 &transaction.gate,
-                if has_retention { &envelopes } else { &[] },
+                if has_retention { envelopes } else { &[] },
             )?;
             exclusion_reviews::cut_off_before_import(transaction)?;
-            withheld_imports::withhold_imports(transaction, &envelopes)?;
-            let mut counts = ingest::admit_all(transaction, envelopes.clone(), Source::Local)?;
+            withheld_imports::withhold_imports(transaction, envelopes)?;
+            let mut counts = ingest::admit_all(transaction, envelopes, Source::Local)?;
             let accepted = counts.values().sum();
             updates::update_changed_groups(transaction)?;
             if accepted < total_count {
-                count_duplicates(transaction, &envelopes, &mut counts)?;
+                count_duplicates(transaction, envelopes, &mut counts)?;
             }
             for (topic, event_count) in counts.into_iter().filter(|(_, count)| *count > 0) {
                 let first_epoch = first_epochs.get(&topic).copied().unwrap_or(0);
@@ -220,7 +220,7 @@ impl Engine {
                 )?;
             }
             transaction.imports.record_imported_epochs(if has_retention {
-                &envelopes
+                envelopes
             } else {
                 &[]
             })?;

@@ -1,7 +1,10 @@
 //! Decrypts and verifies messages on other threads while the writer works on the store.
+//!
+//! Messages wait in short chunks. A thread verifies several of them as one batch while the queue is
+//! long, which costs less per signature, and one while it is short, which lets all threads end together.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use hoska_base::thread_pool::LazyPool;
 use hoska_gate::Candidate;
@@ -10,12 +13,11 @@ use hoska_wire::Envelope;
 
 use crate::groups::keyring::ReadKey;
 
-/// Batch verification costs less per signature up to about this size.
-const MAX_CHUNK_LENGTH: usize = 512;
-/// Chunks start at twice this length and grow by it, so that the writer gets its first verdicts early.
-const CHUNK_LENGTH_STEP: usize = 64;
-/// This many threads verify as fast as the writer applies, so its help would only delay the commit.
-const SUFFICIENT_THREAD_COUNT: usize = 3;
+const CHUNK_LENGTH: usize = 128;
+/// A longer batch on the pool would keep the writer waiting for its first verdict.
+const MAX_POOL_BATCH_CHUNK_COUNT: usize = 4;
+/// The cost per signature hardly falls beyond this many chunks.
+const MAX_BATCH_CHUNK_COUNT: usize = 16;
 
 pub struct Unverified {
     pub candidate: Candidate,
@@ -26,85 +28,112 @@ pub struct Unverified {
 /// Messages, and the verdict of each.
 pub type Verdicts = (Vec<Unverified>, Vec<Result<Message, Rejection>>);
 
+type Chunk = (Vec<Unverified>, mpsc::SyncSender<Verdicts>);
+
 /// A queue of messages whose verdicts are returned in the order of submission.
 pub struct Verifier {
     pool: LazyPool,
-    jobs: VecDeque<(Arc<Job>, mpsc::Receiver<Verdicts>)>,
+    /// `None` until a chunk is full, which live messages never are.
+    queue: Option<Arc<ChunkQueue>>,
+    /// One for each submitted chunk whose verdicts have not been taken.
+    receivers: VecDeque<mpsc::Receiver<Verdicts>>,
     waiting: Vec<Unverified>,
 }
 
-/// A chunk, which the first thread to take it verifies.
-struct Job(Mutex<Option<(Vec<Unverified>, mpsc::SyncSender<Verdicts>)>>);
+/// The chunks that no thread has taken, oldest first.
+#[derive(Default)]
+struct ChunkQueue(Mutex<VecDeque<Chunk>>);
 
-impl Job {
-    /// Does nothing if a thread has taken the chunk.
-    fn run_once(&self) {
-        let work = self.0.lock().unwrap_or_else(PoisonError::into_inner).take();
-        let Some((chunk, sender)) = work else { return };
-        // The receiver is gone only if the transaction has failed.
-        let _ = sender.send(verify_chunk(chunk));
+impl ChunkQueue {
+    fn lock_chunks(&self) -> MutexGuard<'_, VecDeque<Chunk>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Verifies the oldest chunks as one batch, and returns false if there are none. `select_count` maps the
+    /// length of the queue to their number.
+    fn verify_oldest(&self, select_count: impl FnOnce(usize) -> usize) -> bool {
+        let chunks = {
+            let mut chunks = self.lock_chunks();
+            let count = select_count(chunks.len()).min(chunks.len());
+            Vec::from_iter(chunks.drain(..count))
+        };
+        if chunks.is_empty() {
+            return false;
+        }
+        let mut verdicts = verify_batch(chunks.iter().flat_map(|(chunk, _)| chunk)).into_iter();
+        for (chunk, sender) in chunks {
+            let verdicts = verdicts.by_ref().take(chunk.len()).collect();
+            // The receiver is gone only if the transaction has failed.
+            let _ = sender.send((chunk, verdicts));
+        }
+        true
     }
 }
 
 impl Verifier {
     pub fn new(pool: LazyPool) -> Self {
-        Self { pool, jobs: VecDeque::new(), waiting: Vec::new() }
+        Self { pool, queue: None, receivers: VecDeque::new(), waiting: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.jobs.is_empty() && self.waiting.is_empty()
+        self.receivers.is_empty() && self.waiting.is_empty()
     }
 
     pub fn push(&mut self, message: Unverified) {
         self.waiting.push(message);
-        if self.waiting.len() >= self.compute_chunk_length() {
+        if self.waiting.len() == CHUNK_LENGTH {
             self.submit_chunk();
-            self.waiting.reserve_exact(self.compute_chunk_length());
+            self.waiting.reserve_exact(CHUNK_LENGTH);
         }
     }
 
-    /// Returns the verdicts of the oldest messages, or `None` if the queue is empty.
+    /// Returns the verdicts of the oldest messages, or `None` if the queue is empty. The caller
+    /// verifies later messages instead of waiting.
     pub fn take_verdicts(&mut self) -> Option<Verdicts> {
         if !self.waiting.is_empty() {
-            if self.jobs.is_empty() {
-                return Some(verify_chunk(std::mem::take(&mut self.waiting)));
+            if self.receivers.is_empty() {
+                let verdicts = verify_batch(self.waiting.iter());
+                return Some((std::mem::take(&mut self.waiting), verdicts));
             }
             self.submit_chunk();
         }
-        let (oldest, receiver) = self.jobs.pop_front()?;
-        if self.pool.get().is_none_or(|pool| pool.current_num_threads() < SUFFICIENT_THREAD_COUNT) {
-            for job in [&oldest].into_iter().chain(self.jobs.iter().map(|(job, _)| job)) {
-                job.run_once();
-                if let Ok(verdicts) = receiver.try_recv() {
-                    return Some(verdicts);
-                }
+        let (receiver, queue) = (self.receivers.pop_front()?, self.queue.as_ref()?);
+        let chunk_count = self.pool.get().map_or(MAX_BATCH_CHUNK_COUNT, |_| 1);
+        loop {
+            if let Ok(verdicts) = receiver.try_recv() {
+                return Some(verdicts);
+            } else if !queue.verify_oldest(|_| chunk_count) {
+                return Some(receiver.recv().expect("a panic in the pool aborts the process"));
             }
         }
-        Some(receiver.recv().expect("a panic in the pool aborts the process"))
     }
 
-    fn compute_chunk_length(&self) -> usize {
-        // Without a pool, short chunks only cost more.
-        if !self.jobs.is_empty() && self.pool.get().is_none() {
-            return MAX_CHUNK_LENGTH;
+    /// Frees `verdicts` on the pool if it has allocated them, because that takes its allocator's locks.
+    pub fn free_verdicts(&self, verdicts: Vec<Result<Message, Rejection>>) {
+        if let Some(pool) = self.queue.as_ref().and_then(|_| self.pool.get()) {
+            pool.spawn_fifo(move || drop(verdicts));
         }
-        MAX_CHUNK_LENGTH.min((self.jobs.len() + 2) * CHUNK_LENGTH_STEP)
     }
 
     fn submit_chunk(&mut self) {
         let (sender, receiver) = mpsc::sync_channel(1);
-        let job = Arc::new(Job(Mutex::new(Some((std::mem::take(&mut self.waiting), sender)))));
-        self.jobs.push_back((job.clone(), receiver));
-        if let Some(pool) = self.pool.get() {
-            pool.spawn_fifo(move || job.run_once());
-        }
+        let queue = self.queue.get_or_insert_default().clone();
+        queue.lock_chunks().push_back((std::mem::take(&mut self.waiting), sender));
+        self.receivers.push_back(receiver);
+        let Some(pool) = self.pool.get() else { return };
+        let thread_count = pool.current_num_threads() + 1;
+        let select_count =
+            move |length: usize| (length / thread_count).clamp(1, MAX_POOL_BATCH_CHUNK_COUNT);
+        pool.spawn_fifo(move || _ = queue.verify_oldest(select_count));
     }
 }
 
-fn verify_chunk(chunk: Vec<Unverified>) -> Verdicts {
+fn verify_batch<'a>(
+    messages: impl Iterator<Item = &'a Unverified>,
+) -> Vec<Result<Message, Rejection>> {
     let mut batch = MessageBatch::default();
-    for Unverified { envelope, key, .. } in &chunk {
+    for Unverified { envelope, key, .. } in messages {
         batch.push(&key.view, &key.content_key, envelope);
     }
-    (chunk, batch.verify())
+    batch.verify()
 }

@@ -12,10 +12,10 @@ use crate::transaction::Transaction;
 
 /// Returns `envelopes` without the keys that this device cannot open in groups that it is no longer
 /// in, and without the events under those. Relays supply them again if it subscribes to the group.
-pub fn omit_later_keys(
+pub fn omit_later_keys<'a>(
     transaction: &mut Transaction,
-    mut envelopes: Vec<Envelope>,
-) -> Result<Vec<Envelope>, Error> {
+    envelopes: &'a [Envelope],
+) -> Result<Vec<&'a Envelope>, Error> {
     let mut key_ids = BTreeSet::new();
     let mut opened_topics = BTreeSet::new();
     for key in envelopes.iter().filter(|envelope| envelope.key_seal().is_some()) {
@@ -32,6 +32,7 @@ pub fn omit_later_keys(
             key_ids.insert(key.id());
         }
     }
+    let mut envelopes = Vec::from_iter(envelopes);
     if !key_ids.is_empty() {
         envelopes.retain(|envelope| {
             opened_topics.contains(&envelope.topic())

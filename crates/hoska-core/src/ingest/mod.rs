@@ -26,11 +26,12 @@ const MAX_RELEASED_BYTES: usize = 4 << 20;
 
 /// Passes envelopes through the gate and starts the cascade. Returns how many of each topic
 /// were not duplicates.
-pub fn admit_all(
+pub fn admit_all<'a>(
     transaction: &mut Transaction,
-    mut envelopes: Vec<Envelope>,
+    envelopes: impl IntoIterator<Item = &'a Envelope>,
     source: Source,
 ) -> Result<BTreeMap<Topic, u64>, Error> {
+    let mut envelopes = Vec::from_iter(envelopes);
     // In this order, most events find their dependencies applied and are never held.
     envelopes.sort_by_cached_key(|envelope| {
         let header = envelope.header();
@@ -48,11 +49,15 @@ pub fn admit_all(
 }
 
 /// Returns false for a duplicate. A message remains unresolved until [`run_cascade`].
-fn admit(transaction: &mut Transaction, envelope: Envelope, source: Source) -> Result<bool, Error> {
-    let Some(candidate) = arrivals::offer_envelope(transaction, &envelope, source)? else {
+fn admit(
+    transaction: &mut Transaction,
+    envelope: &Envelope,
+    source: Source,
+) -> Result<bool, Error> {
+    let Some(candidate) = arrivals::offer_envelope(transaction, envelope, source)? else {
         return Ok(false);
     };
-    process(transaction, candidate, envelope).map(|()| true)
+    process(transaction, candidate, envelope.clone()).map(|()| true)
 }
 
 /// Resolves the messages that await verification, and a bounded number of released events.
@@ -104,7 +109,8 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
     let own_device = transaction.profile.get_device_id();
     let mut own_chunk_topics = BTreeSet::new();
     while let Some((messages, verdicts)) = transaction.verifier.take_verdicts() {
-        for (Unverified { candidate, envelope, key }, verdict) in messages.into_iter().zip(verdicts)
+        for (Unverified { candidate, envelope, key }, verdict) in
+            messages.into_iter().zip(&verdicts)
         {
             match verdict {
                 Ok(message) => {
@@ -113,7 +119,7 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
                         candidate,
                         &envelope,
                         &key,
-                        &message,
+                        message,
                     )?;
                     let author = key.view.get_author(message.author_index);
                     if author.is_some_and(|it| it.author.device == own_device) {
@@ -122,7 +128,7 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
                             _ => restored_drafts::receive_own_message(
                                 transaction,
                                 envelope.topic(),
-                                &message,
+                                message,
                             )?,
                         }
                     }
@@ -130,6 +136,7 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
                 Err(rejection) => transaction.gate.reject(candidate, &rejection.to_string())?,
             }
         }
+        transaction.verifier.free_verdicts(verdicts);
     }
     own_chunk_topics
         .into_iter()

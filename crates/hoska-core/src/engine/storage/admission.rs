@@ -45,10 +45,10 @@ impl Engine {
     pub(crate) fn commit_by_priority<T>(
         &mut self,
         mut envelopes: Vec<Envelope>,
-        commit: impl Fn(&mut Self, Vec<Envelope>, Priority) -> Result<T, Error>,
+        commit: impl Fn(&mut Self, &[Envelope], Priority) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let has_ordinary = envelopes.iter().any(|envelope| envelope.header().class > Class::Urgent);
-        let error = match commit(self, envelopes.clone(), Priority::Ordinary) {
+        let error = match commit(self, &envelopes, Priority::Ordinary) {
             Err(error) if error.category() == ErrorCategory::StorageFull => error,
             result => {
                 self.reserve.size_at_refusal.take_if(|_| has_ordinary);
@@ -61,7 +61,7 @@ impl Engine {
                 true => Priority::Essential,
                 false => Priority::Dependency,
             };
-            match commit(self, envelopes.clone(), priority) {
+            match commit(self, &envelopes, priority) {
                 Err(error) if has_ordinary && error.category() == ErrorCategory::StorageFull => {}
                 result => return result,
             }
@@ -83,7 +83,7 @@ impl Engine {
                 false => (&ids, Priority::Essential),
             };
             let selected = envelopes.extract_if(.., |envelope| ids.contains(&envelope.id()));
-            commit(self, selected.collect(), priority)?;
+            commit(self, &Vec::from_iter(selected), priority)?;
             // A reply that waits for its key does not wait for its parent yet.
             essential =
                 envelopes.iter().map(Envelope::id).filter(|id| essential.contains(id)).collect();
