@@ -83,7 +83,11 @@ async fn read_feed(
         device.call(move |engine| engine.check_sequence(after)).await?;
         let events =
             follow_feed(device, after, messages).map_err(axum::Error::new).and_then(async |item| {
-                Event::default().id(item.entry.sequence.to_string()).json_data(item)
+                // `Event::json_data` takes three times as long, because it scans each token for line ends.
+                let json = serde_json::to_string(&item).map_err(axum::Error::new)?;
+                Ok::<_, axum::Error>(
+                    Event::default().id(item.entry.sequence.to_string()).data(json),
+                )
             });
         return Ok(Sse::new(insert_keep_alives(events)).into_response());
     }
@@ -99,25 +103,21 @@ fn read_items(
     limit: usize,
     includes_messages: bool,
 ) -> Result<Vec<FeedItem>, hoska_device::Error> {
-    let (mut items, mut text_length) = (Vec::new(), 0);
-    for entry in engine.read_feed(after, limit)? {
+    let entries = engine.read_feed(after, limit)?;
+    let find_message_id = |entry: &FeedEntry| {
         let is_message = (entry.change, entry.kind) == (Change::Applied, EventKind::Message);
         let group_id =
             entry.group_id.filter(|_| includes_messages && is_message && !entry.is_duplicate);
-        let message = match group_id.map(|id| engine.get_message(id, entry.event_id)) {
-            // A `flagged` entry follows the repair of a damaged message, which may never happen.
-            Some(Err(
-                hoska_device::Error::NotFound { .. } | hoska_device::Error::DamagedEvent(_),
-            )) => None,
-            result => result.transpose()?,
-        };
-        text_length += message.as_ref().and_then(|it| it.text.as_ref()).map_or(0, String::len);
-        items.push(FeedItem { entry, message });
-        if text_length > MAX_PAGE_TEXT_LENGTH {
-            break;
-        }
-    }
-    Ok(items)
+        group_id.map(|group_id| (group_id, entry.event_id))
+    };
+    let ids = Vec::from_iter(entries.iter().filter_map(find_message_id));
+    // A `flagged` entry follows the repair of a damaged message, which may never happen.
+    let mut messages = engine.find_messages(&ids, MAX_PAGE_TEXT_LENGTH)?.into_iter();
+    let items = entries.into_iter().map_while(|entry| {
+        let message = if find_message_id(&entry).is_some() { messages.next()? } else { None };
+        Some(FeedItem { entry, message })
+    });
+    Ok(items.collect())
 }
 
 /// Adds a comment to an idle stream. axum's own `KeepAlive` needs tokio's timers.

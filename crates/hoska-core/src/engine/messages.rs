@@ -90,6 +90,16 @@ impl Engine {
         })
     }
 
+    /// Like [`Self::get_message`] for each of `ids`, with `None` for one that is unknown, deleted or
+    /// damaged. The result ends early after the message with which the lengths exceed `max_bytes`.
+    pub fn find_messages(
+        &mut self,
+        ids: &[(GroupId, EventId)],
+        max_bytes: usize,
+    ) -> Result<Vec<Option<Message>>, Error> {
+        self.transact(|transaction| pages::find_messages(transaction, ids, max_bytes))
+    }
+
     /// Returns whether an exclusion marks the event `event_id`. A message that was sealed twice is
     /// `after_removal` only if both of its events are marked.
     pub fn is_event_marked(&mut self, event_id: EventId) -> Result<bool, Error> {

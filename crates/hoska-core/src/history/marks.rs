@@ -8,7 +8,6 @@ use hoska_gate::Batch;
 use hoska_group::{Author, DeviceId, UserId};
 use hoska_wire::{EventId, Topic};
 
-use crate::events::records::Position;
 use crate::transaction::Transaction;
 
 pub(super) fn list_marked_authors(batch: &Batch<'_>, topic: Topic) -> Result<Vec<Author>, Error> {
@@ -65,17 +64,17 @@ pub(super) fn set_hidden_mark(
     Ok(transaction.gate.execute(statement, [id.0])? > 0)
 }
 
-/// Lists the late messages, the duplicates and the targets of corrections under the keys of `positions`.
+/// Lists the late messages, the duplicates and the targets of corrections under the keys of `event_ids`.
 pub fn list_marked_ids(
     transaction: &Transaction,
-    positions: &[Position],
+    event_ids: impl Iterator<Item = EventId>,
 ) -> Result<HashSet<EventId>, Error> {
     let query = "SELECT id FROM late_messages WHERE id BETWEEN ?1 AND ?2
                  UNION ALL SELECT id FROM hidden_duplicates WHERE id BETWEEN ?1 AND ?2
                  UNION ALL SELECT id FROM draft_copies WHERE id BETWEEN ?1 AND ?2
                  UNION ALL SELECT target FROM corrections WHERE target BETWEEN ?1 AND ?2";
     let mut ids = HashSet::default();
-    for prefix in BTreeSet::from_iter(positions.iter().map(|it| it.id.key_prefix())) {
+    for prefix in BTreeSet::from_iter(event_ids.map(|id| id.key_prefix())) {
         let (first, last) = EventId::bound_prefix(&prefix.0);
         ids.extend(
             transaction.gate.query_all(query, (first.0, last.0), |row| row.get(0).map(EventId))?,

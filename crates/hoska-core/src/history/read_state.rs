@@ -5,6 +5,9 @@
 //! `read_sequence` and in no read range of its epoch. Each bucket counts its unread messages, so a
 //! query decrypts only epochs that have some.
 
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
 use hoska_base::Error;
 use hoska_base::model::Sequence;
 use hoska_wire::{Class, Envelope, Epoch, EventId, Topic};
@@ -15,9 +18,59 @@ use crate::history::{deletions, marks, positions, stored, urgent_marks};
 use crate::transaction::Transaction;
 
 pub fn is_unread(transaction: &Transaction, message: &StoredMessage) -> Result<bool, Error> {
+    Ok(is_incoming_and_unmarked(transaction, message)? && is_counted(transaction, message)?)
+}
+
+/// The read marks of the epochs of many messages, each epoch loaded once. No mark may change meanwhile.
+#[derive(Default)]
+pub struct ReadMarks(HashMap<(Topic, Epoch), EpochMarks>);
+
+struct EpochMarks {
+    read_sequence: Sequence,
+    /// The first and last sequence of each range, ascending by the last.
+    ranges: Vec<(Sequence, Sequence)>,
+}
+
+impl ReadMarks {
+    /// Returns the same as [`is_unread`].
+    pub fn is_unread(
+        &mut self,
+        transaction: &Transaction,
+        message: &StoredMessage,
+    ) -> Result<bool, Error> {
+        if message.author.author.user == transaction.profile.get_user_id()? {
+            return Ok(false);
+        }
+        let (topic, epoch) = (message.envelope.topic(), message.envelope.header().epoch);
+        let EpochMarks { read_sequence, ranges } = match self.0.entry((topic, epoch)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(load_epoch_marks(transaction, topic, epoch)?),
+        };
+        let range = ranges.get(ranges.partition_point(|&(_, last)| last < message.sequence));
+        let is_read = *read_sequence >= message.sequence
+            || range.is_some_and(|&(first, _)| first <= message.sequence);
+        debug_assert_eq!(is_read, is_marked_read(transaction, topic, epoch, message.sequence)?);
+        Ok(!is_read && is_counted(transaction, message)?)
+    }
+}
+
+fn load_epoch_marks(
+    transaction: &Transaction,
+    topic: Topic,
+    epoch: Epoch,
+) -> Result<EpochMarks, Error> {
+    let query = "SELECT first_sequence, last_sequence FROM read_ranges
+                 WHERE topic = ? AND epoch = ? ORDER BY last_sequence";
+    Ok(EpochMarks {
+        read_sequence: transaction.groups.find_row(topic)?.map_or(0, |row| row.read_sequence),
+        ranges: transaction.gate.query_all(query, (topic.0, epoch), |row| row.try_into())?,
+    })
+}
+
+/// Returns whether `message` is of a kind that can be unread.
+fn is_counted(transaction: &Transaction, message: &StoredMessage) -> Result<bool, Error> {
     let id = message.envelope.id();
     Ok(message.body.content.is_shown()
-        && is_incoming_and_unmarked(transaction, message)?
         && !(message.may_be_marked
             && (marks::is_marked_late(transaction, id)?
                 || marks::is_hidden_duplicate(transaction, id)?)))

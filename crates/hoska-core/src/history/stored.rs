@@ -27,6 +27,11 @@ pub struct StoredMessage {
 }
 
 impl StoredMessage {
+    /// Returns false for a chunk or a correction, which are shown only as part of another message.
+    pub fn is_listed(&self) -> bool {
+        self.envelope.header().class != Class::Bulk && !self.is_correction()
+    }
+
     pub fn is_correction(&self) -> bool {
         matches!(self.body.content, Content::Correction(_))
     }
@@ -111,7 +116,6 @@ pub fn get_stored_message(
     id: EventId,
 ) -> Result<StoredMessage, Error> {
     transaction.groups.get_joined_group(topic)?;
-    let message = find_message(transaction, topic, id)?
-        .filter(|found| found.envelope.header().class != Class::Bulk && !found.is_correction());
+    let message = find_message(transaction, topic, id)?.filter(StoredMessage::is_listed);
     message.ok_or_else(|| Error::from_unknown_id("message", id))
 }

@@ -3,6 +3,7 @@
 //! There is no display index. A key has a few hundred messages, and their IDs are adjacent in the
 //! ID index, so a page sorts one epoch at a time.
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
 
 use foldhash::HashSet;
@@ -10,11 +11,12 @@ use hoska_base::Error;
 use hoska_base::model::{Attachment, Location, Message, MessagePage, MessageQuery, Order};
 use hoska_gate::State;
 use hoska_group::Content;
-use hoska_wire::{Class, Epoch, Topic};
+use hoska_wire::{Class, Epoch, EventId, Topic};
 
 use crate::events::records::Position;
 use crate::history::correction_table::Corrections;
 use crate::history::corrections::{self, Effect};
+use crate::history::read_state::ReadMarks;
 use crate::history::stored::{self, StoredMessage};
 use crate::history::{acknowledgments, duplicates, marks, positions, read_state, urgent_marks};
 use crate::messages::receipts;
@@ -33,8 +35,8 @@ pub fn list_messages(
     let is_ascending = query.order == Order::Ascending;
     let range = if is_ascending { (start, Bound::Unbounded) } else { (Bound::Unbounded, start) };
     let mut page = MessagePage { messages: Vec::new(), next_cursor: None };
-    let (mut last_position, mut byte_count) = (None, 0);
-    let mut shown_ids = HashSet::default();
+    let mut last_position = None;
+    let mut builder = PageBuilder::default();
     let mut bound = match start {
         Bound::Included(start) | Bound::Excluded(start) => start.epoch.into(),
         Bound::Unbounded if is_ascending => 0,
@@ -48,7 +50,7 @@ pub fn list_messages(
         if !is_ascending {
             positions.reverse();
         }
-        let marked_ids = marks::list_marked_ids(transaction, &positions)?;
+        let marked_ids = marks::list_marked_ids(transaction, positions.iter().map(|it| it.id))?;
         for position in positions {
             let may_be_marked = marked_ids.contains(&position.id);
             let Some(stored) =
@@ -56,26 +58,79 @@ pub fn list_messages(
             else {
                 continue;
             };
-            if query.unread && !read_state::is_unread(transaction, &stored)? {
+            if query.unread && !builder.read_marks.is_unread(transaction, &stored)? {
                 continue;
             }
-            if page.messages.len() == limit || byte_count > MAX_PAGE_BYTES {
+            if page.messages.len() == limit || builder.byte_count > MAX_PAGE_BYTES {
                 page.next_cursor = last_position.map(Position::to_cursor);
                 return Ok(page);
             }
-            // Without its correction, a message could show a text that was replaced.
-            let effect = corrections::find_effect(transaction, &stored);
-            let Some(effect) = stored::skip_damaged(transaction, effect)? else { continue };
-            byte_count += receipts::get_source(&stored, effect.as_ref()).envelope.bytes().len();
-            let follows_shown = stored.body.previous.is_some_and(|id| shown_ids.contains(&id));
-            let follows_gap = !follows_shown && follows_gap(transaction, &stored)?;
-            page.messages.push(build_message_with_gap(transaction, stored, effect, follows_gap)?);
-            shown_ids.insert(position.id);
+            let Some(message) = builder.build_message(transaction, stored)? else { continue };
+            page.messages.push(message);
             last_position = Some(position);
         }
         bound = i64::from(epoch) + if is_ascending { 1 } else { -1 };
     }
     Ok(page)
+}
+
+/// Returns the message for each of `ids`, and stops after the one that exceeds `max_bytes` in all. One
+/// that is unknown, deleted or damaged is `None`.
+pub fn find_messages(
+    transaction: &mut Transaction,
+    ids: &[(Topic, EventId)],
+    max_bytes: usize,
+) -> Result<Vec<Option<Message>>, Error> {
+    let marked_ids = marks::list_marked_ids(transaction, ids.iter().map(|&(_, id)| id))?;
+    let (mut builder, mut messages) = (PageBuilder::default(), Vec::with_capacity(ids.len()));
+    let mut joined_topics = HashSet::default();
+    for topic in BTreeSet::from_iter(ids.iter().map(|&(topic, _)| topic)) {
+        match transaction.groups.get_joined_group(topic) {
+            Err(Error::NotFound { .. }) => {}
+            result => _ = joined_topics.insert(result?.id()),
+        }
+    }
+    for &(topic, id) in ids {
+        let stored = match joined_topics.contains(&topic) {
+            true => stored::find_message(transaction, topic, id),
+            false => Ok(None),
+        };
+        let stored = (stored::skip_damaged(transaction, stored)?.flatten())
+            .filter(StoredMessage::is_listed)
+            .map(|it| StoredMessage { may_be_marked: marked_ids.contains(&id), ..it });
+        messages.push(stored.map_or(Ok(None), |it| builder.build_message(transaction, it))?);
+        if builder.byte_count > max_bytes {
+            break;
+        }
+    }
+    Ok(messages)
+}
+
+/// Builds many messages, and saves the lookups that they share.
+#[derive(Default)]
+struct PageBuilder {
+    read_marks: ReadMarks,
+    shown_ids: HashSet<EventId>,
+    /// The length of the envelopes that have supplied the texts.
+    byte_count: usize,
+}
+
+impl PageBuilder {
+    /// Returns `None` if a correction is damaged. Without it, the message could show a replaced text.
+    fn build_message(
+        &mut self,
+        transaction: &mut Transaction,
+        stored: StoredMessage,
+    ) -> Result<Option<Message>, Error> {
+        let effect = corrections::find_effect(transaction, &stored);
+        let Some(effect) = stored::skip_damaged(transaction, effect)? else { return Ok(None) };
+        self.byte_count += receipts::get_source(&stored, effect.as_ref()).envelope.bytes().len();
+        let follows_shown = stored.body.previous.is_some_and(|id| self.shown_ids.contains(&id));
+        let follows_gap = !follows_shown && follows_gap(transaction, &stored)?;
+        let is_unread = self.read_marks.is_unread(transaction, &stored)?;
+        self.shown_ids.insert(stored.envelope.id());
+        assemble_message(transaction, stored, effect, follows_gap, is_unread).map(Some)
+    }
 }
 
 fn find_page_start(
@@ -113,14 +168,16 @@ pub fn build_message(
 ) -> Result<Message, Error> {
     let follows_gap = follows_gap(transaction, &stored)?;
     let effect = corrections::find_effect(transaction, &stored)?;
-    build_message_with_gap(transaction, stored, effect, follows_gap)
+    let is_unread = read_state::is_unread(transaction, &stored)?;
+    assemble_message(transaction, stored, effect, follows_gap, is_unread)
 }
 
-fn build_message_with_gap(
+fn assemble_message(
     transaction: &mut Transaction,
     stored: StoredMessage,
     effect: Option<Effect>,
     follows_gap: bool,
+    is_unread: bool,
 ) -> Result<Message, Error> {
     let missing_id = corrections::find_missing_event(&stored, effect.as_ref());
     transaction.damaged_ids.extend(missing_id);
@@ -154,7 +211,6 @@ fn build_message_with_gap(
             || (edit.is_some()
                 && urgent_marks::has_urgent_mark(transaction, source_id)?
                 && !marks::is_marked_late(transaction, id)?));
-    let is_unread = read_state::is_unread(transaction, &stored)?;
     let StoredMessage { sequence, envelope, key, author, body, may_be_marked, .. } = stored;
     let member = key.view.view.find_member(author.author.user);
     let (text, location, attachment) = match body.content {

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
 
-use super::output::{Output, abbreviate_id, print_json_lines, print_lines};
+use super::output::{Output, abbreviate_id, format_json, print_lines, write_stdout};
 use super::standard_output::check_open;
 
 pub const UNSYNCED_REMARK: &str = "sent without a check for removals";
@@ -22,6 +22,8 @@ pub struct MessagePrinter<'a> {
     pub shows_ids: bool,
     time_zone: TimeZone,
     names: HashMap<GroupId, Names>,
+    /// The lines of the queued messages.
+    lines: Vec<String>,
 }
 
 struct Names {
@@ -41,7 +43,15 @@ struct GroupMessage<'a> {
 impl<'a> MessagePrinter<'a> {
     pub fn new(client: &'a Client, output: Output) -> Self {
         let (time_zone, names) = (TimeZone::system(), HashMap::new());
-        Self { client, output, shows_group: false, shows_ids: false, time_zone, names }
+        Self {
+            client,
+            output,
+            shows_group: false,
+            shows_ids: false,
+            time_zone,
+            names,
+            lines: Vec::new(),
+        }
     }
 
     /// Makes the next message of the group load its members again.
@@ -50,16 +60,33 @@ impl<'a> MessagePrinter<'a> {
     }
 
     pub fn print(&mut self, group_id: GroupId, messages: &[Message]) -> Result<(), Error> {
+        messages.iter().try_for_each(|message| self.queue_message(group_id, message))?;
+        self.flush()
+    }
+
+    /// Formats `message` for the next [`Self::flush`].
+    pub fn queue_message(&mut self, group_id: GroupId, message: &Message) -> Result<(), Error> {
+        if self.output.is_json() {
+            self.lines.push(format_json(&GroupMessage { group_id, message })?);
+        } else {
+            let lines = self.format(group_id, message)?;
+            self.lines.extend(lines);
+        }
+        Ok(())
+    }
+
+    /// Prints the queued messages in one write.
+    pub fn flush(&mut self) -> Result<(), Error> {
         // The caller may mark the printed messages as read, or dismiss them.
         check_open().map_err(|error| {
             Error::new(ErrorCode::Internal, format!("cannot write standard output: {error}"))
         })?;
-        let messages = messages.iter();
-        if self.output.is_json() {
-            return print_json_lines(messages.map(|message| GroupMessage { group_id, message }));
+        match self.output.is_json() {
+            true => {
+                write_stdout(String::from_iter(self.lines.drain(..).map(|it| it + "\n")).as_bytes())
+            }
+            false => print_lines(self.lines.drain(..)),
         }
-        let lines = messages.map(|message| self.format(group_id, message));
-        print_lines(lines.collect::<Result<Vec<_>, _>>()?.into_iter().flatten())
     }
 
     /// The text is indented, and the author's ID precedes the name that the author chose, so

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ use super::message_printer::MessagePrinter;
 use super::outbox::format_operation;
 use super::output::Output;
 use super::reading::note_urgent_marks;
+
+/// The feed items that `hoska follow` parses ahead of its output.
+const MAX_QUEUED_ITEM_COUNT: usize = 256;
 
 #[derive(Args)]
 pub struct SendCommand {
@@ -127,14 +131,14 @@ impl FollowCommand {
         note_urgent_marks(&connection, output)?;
         let mut printer = MessagePrinter::new(&connection, output);
         printer.shows_group = filter.is_none();
-        let (client, items) = (Client::clone(&connection), connection.follow_messages(after)?);
+        let (client, mut items) = (Client::clone(&connection), connection.follow_messages(after)?);
         // A held event makes no feed entry, so the alerts are polled. The thread ends with the process.
         thread::spawn(move || watch_alerts(&client, output));
         // A second group of a direct conversation can arrive at any time.
         let (mut followed_ids, mut completed_lookups) = (BTreeSet::new(), BTreeSet::new());
-        for item in items {
+        let mut queue_item = |item: Result<FeedItem, Error>, printer: &mut MessagePrinter| {
             let FeedItem { entry, message } = item?;
-            let Some(group_id) = entry.group_id else { continue };
+            let Some(group_id) = entry.group_id else { return Ok(()) };
             let message = message.or(find_corrected_message(&connection, group_id, &entry)?);
             // The group that an ID selects can arrive after the start.
             if filter == Some(group_id) && peer_id.is_none() && entry.membership.is_some() {
@@ -148,16 +152,26 @@ impl FollowCommand {
                     || !completed_lookups.insert(group_id)
                     || find_direct_peer(&connection, group_id)? != peer_id
                 {
-                    continue;
+                    return Ok(());
                 }
                 followed_ids.insert(group_id);
             }
             if let Some(message) = message {
-                printer.print(group_id, &[message])?;
+                printer.queue_message(group_id, &message)?;
             } else if entry.membership.is_some() {
                 printer.invalidate_names(group_id);
                 completed_lookups.remove(&group_id);
             }
+            Ok::<_, Error>(())
+        };
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ITEM_COUNT);
+        thread::spawn(move || items.all(|item| sender.send(item).is_ok()));
+        // The items that have arrived meanwhile share one write.
+        for first in &receiver {
+            let mut batch =
+                [first].into_iter().chain(receiver.try_iter().take(MAX_QUEUED_ITEM_COUNT));
+            let result = batch.try_for_each(|item| queue_item(item, &mut printer));
+            printer.flush().and(result)?;
         }
         Err(Error::new(ErrorCode::Unavailable, "the device has stopped"))
     }

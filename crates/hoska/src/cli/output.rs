@@ -80,13 +80,7 @@ fn format_lines(lines: impl IntoIterator<Item: Display>) -> String {
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<(), Error> {
-    print_json_lines([value])
-}
-
-/// Prints one line for each value, in one write.
-pub fn print_json_lines(values: impl IntoIterator<Item: Serialize>) -> Result<(), Error> {
-    let lines = values.into_iter().map(|value| Ok(format_json(&value)? + "\n"));
-    write_stdout(lines.collect::<Result<String, Error>>()?.as_bytes())
+    write_stdout((format_json(value)? + "\n").as_bytes())
 }
 
 /// Exits the process if the reader has closed the pipe, as `head` does.
@@ -125,19 +119,23 @@ fn format_line(text: impl Display, is_terminal: bool) -> String {
 }
 
 fn escape_text(text: impl Display) -> String {
-    replace_unsafe(&text.to_string(), |output, character| output.extend(character.escape_default()))
+    replace_unsafe(text.to_string(), |output, character| output.extend(character.escape_default()))
 }
 
 /// JSON requires escapes only below U+0020. The other unsafe characters occur only inside strings,
 /// where an escape has the same value.
-fn format_json(value: &impl Serialize) -> Result<String, Error> {
+pub fn format_json(value: &impl Serialize) -> Result<String, Error> {
     let json = serde_json::to_string(value).map_err(|it| Error::new(ErrorCode::Internal, it))?;
-    Ok(replace_unsafe(&json, |output, character| {
+    Ok(replace_unsafe(json, |output, character| {
         let _ = write!(output, "\\u{:04x}", u32::from(character));
     }))
 }
 
-fn replace_unsafe(text: &str, write_escape: impl Fn(&mut String, char)) -> String {
+fn replace_unsafe(text: String, write_escape: impl Fn(&mut String, char)) -> String {
+    // Without an early exit, the compiler vectorizes this check for printable ASCII.
+    if text.bytes().fold(true, |is_safe, byte| is_safe & matches!(byte, b' '..=b'~')) {
+        return text;
+    }
     let mut output = String::with_capacity(text.len());
     for character in text.chars() {
         if is_unsafe(character) {

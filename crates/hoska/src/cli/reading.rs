@@ -84,12 +84,14 @@ impl ReadCommand {
             let query =
                 MessageQuery { from: self.from, unread: self.unread, ..MessageQuery::default() };
             let (client, (sender, receiver)) = (Client::clone(&connection), mpsc::sync_channel(0));
-            // The device decrypts the next page while this thread prints.
+            // The device decrypts the next page while this thread parses and prints.
             thread::scope(|scope| {
                 scope.spawn(move || {
-                    client.iter_message_pages(group_id, query).all(|page| sender.send(page).is_ok())
+                    client.iter_encoded_pages(group_id, query).all(|page| sender.send(page).is_ok())
                 });
-                receiver.into_iter().try_for_each(|page| print_page(group_id, &page?))
+                receiver
+                    .into_iter()
+                    .try_for_each(|page| print_page(group_id, &page?.parse_messages()?))
             })?;
         } else {
             let entries = self.read_conversation(&connection, &group_ids, output)?;

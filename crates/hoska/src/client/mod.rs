@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 use ureq::http::{Method, header};
 use ureq::{BodyReader, SendBody};
 
-use self::transport::{Transport, describe_invalid_response, parse_response};
+use self::transport::{Transport, describe_invalid_response, parse_json, parse_response};
 use crate::Error;
 use crate::api::devices::{DeviceList, DeviceName, LinkRequest, LinkResponse, PowerMode};
 use crate::api::events::{EventStatus, MissingList};
@@ -35,6 +35,28 @@ use crate::api::messages::{MessageBatch, SentBatch, SentMessage};
 use crate::api::operations::OperationList;
 use crate::api::transfer::{BackupRequest, ExportRequest, NDJSON_TYPE, SEQUENCE_HEADER};
 use crate::endpoint::Endpoint;
+
+/// Each page sorts an epoch of about 500 messages again, and keeps the device from its other work.
+const STREAMED_PAGE_LENGTH: usize = 2000;
+
+/// The JSON of a page of messages.
+pub struct EncodedPage(Vec<u8>);
+
+impl EncodedPage {
+    /// Returns its messages.
+    pub fn parse_messages(&self) -> Result<Vec<Message>, Error> {
+        Ok(parse_json::<MessagePage>(&self.0)?.messages)
+    }
+}
+
+fn build_messages_path(
+    group_id: GroupId,
+    query: &MessageQuery,
+    limit: usize,
+) -> Result<String, Error> {
+    let query = serde_urlencoded::to_string(query).map_err(Error::invalid_argument)?;
+    Ok(format!("/v1/groups/{group_id}/messages?limit={limit}&{query}"))
+}
 
 /// Calls one device. Clones share a pool of connections.
 #[derive(Clone)]
@@ -203,23 +225,35 @@ impl Client {
         query: &MessageQuery,
         limit: usize,
     ) -> Result<MessagePage, Error> {
-        let query = serde_urlencoded::to_string(query).map_err(Error::invalid_argument)?;
-        self.0.get(&format!("/v1/groups/{group_id}/messages?limit={limit}&{query}"))
+        self.0.get(&build_messages_path(group_id, query, limit)?)
     }
 
     /// Iterates over all pages of the messages that `query` selects.
     pub fn iter_message_pages(
         &self,
         group_id: GroupId,
-        mut query: MessageQuery,
+        query: MessageQuery,
     ) -> impl Iterator<Item = Result<Vec<Message>, Error>> {
+        self.iter_encoded_pages(group_id, query).map(|page| page?.parse_messages())
+    }
+
+    /// Like [`Self::iter_message_pages`], for a caller that parses the pages on another thread.
+    pub fn iter_encoded_pages(
+        &self,
+        group_id: GroupId,
+        mut query: MessageQuery,
+    ) -> impl Iterator<Item = Result<EncodedPage, Error>> {
+        #[derive(serde::Deserialize)]
+        struct Continuation {
+            next_cursor: Option<String>,
+        }
         let mut next_cursor = Some(query.cursor.take().unwrap_or_default());
         std::iter::from_fn(move || {
             query.cursor = Some(next_cursor.take()?);
-            let page = self.query_messages(group_id, &query, 1000);
-            Some(page.map(|page| {
-                next_cursor = page.next_cursor;
-                page.messages
+            let path = build_messages_path(group_id, &query, STREAMED_PAGE_LENGTH);
+            Some(path.and_then(|path| self.0.get_bytes(&path)).and_then(|json| {
+                next_cursor = parse_json::<Continuation>(&json)?.next_cursor;
+                Ok(EncodedPage(json))
             }))
         })
     }
@@ -279,7 +313,7 @@ impl Client {
         let request = self.0.build_request(Method::GET, &path);
         let response =
             self.0.send_request(request.header(header::ACCEPT, EVENT_STREAM_TYPE), ())?;
-        let lines = BufReader::new(response.into_body().into_reader()).lines();
+        let lines = BufReader::with_capacity(64 << 10, response.into_body().into_reader()).lines();
         Ok(lines.filter_map(|line| match line {
             Ok(line) => {
                 let data = line.strip_prefix("data:")?;

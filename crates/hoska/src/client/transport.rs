@@ -96,7 +96,13 @@ impl Transport {
 
 pub(super) fn parse_response<T: DeserializeOwned>(response: Response<Body>) -> Result<T, Error> {
     // serde_json parses a reader one byte at a time.
-    serde_json::from_slice(&read_body(response)?).map_err(describe_invalid_response)
+    parse_json(&read_body(response)?)
+}
+
+pub(super) fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    // One check of the whole text is faster than one for each string.
+    let json = str::from_utf8(json).map_err(describe_invalid_response)?;
+    serde_json::from_str(json).map_err(describe_invalid_response)
 }
 
 pub(super) fn read_body(response: Response<Body>) -> Result<Vec<u8>, Error> {
