@@ -20,7 +20,7 @@ use crate::store::{Bucket, IdPage, Listing};
 use crate::topic_filter::TopicFilter;
 
 /// The ALPN name of these frames. It changes when they change incompatibly.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/8";
+pub(crate) const PEER_PROTOCOL: &[u8] = b"hoska-relay/9";
 pub(crate) const PEER_PROTOCOL_PREFIX: &[u8] = b"hoska-relay/";
 
 /// Leaves room for the fields that an edge adds when it forwards a response to a device.

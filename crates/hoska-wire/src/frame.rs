@@ -24,7 +24,7 @@ use crate::signature::Signature;
 
 /// The version of these frames. `Hello` and `Close` keep their encodings in every version, so that
 /// a mismatch is reported.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 /// The largest payload of a broadcast.
 pub const MAX_BROADCAST_LENGTH: usize = 8 << 10;
 /// The longest time for which one [`RelayFrame::Overloaded`] counts.

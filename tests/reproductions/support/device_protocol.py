@@ -26,7 +26,7 @@ from support.tls import (
     prefix_length,
 )
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 
 
 class DeviceConnection:

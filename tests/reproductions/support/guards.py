@@ -31,7 +31,7 @@ from support.tls import (
     prefix_length,
 )
 
-DEVICE_PROTOCOL, RELAY_PROTOCOL, LAN_PROTOCOL = b"hoska-device", b"hoska-relay/8", b"hoska-lan/4"
+DEVICE_PROTOCOL, RELAY_PROTOCOL, LAN_PROTOCOL = b"hoska-device", b"hoska-relay/9", b"hoska-lan/4"
 # `Refusal::Overloaded` and `Refusal::Unavailable`, each with `retry_after_ms` 5,000.
 OVERLOADED, UNAVAILABLE = b"\1\x88\x27", b"\3\x88\x27"
 
