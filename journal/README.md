@@ -147,6 +147,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [test-change-review-of-permits-and-quorums.md](test-change-review-of-permits-and-quorums.md): Review of the test changes for permits, author proofs, listed invitations and quorums
 - [test-change-review.md](test-change-review.md): Review of changed tests and checkers
 - [testing-the-group-rules.md](testing-the-group-rules.md): Testing the group rules
+- [the-full-fleet.md](the-full-fleet.md): The full fleet
 - [time-budget.md](time-budget.md): Slack in the ten-second promise
 - [transfers.md](transfers.md): Uploads under loss, two-way traffic and fragments
 - [typed-text-and-rosters.md](typed-text-and-rosters.md): Typed text and rosters
