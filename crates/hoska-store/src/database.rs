@@ -33,6 +33,10 @@ pub(crate) const ALL_FILE_NAMES: [&str; 7] = [
 ];
 const REWRITE_FILE_NAME: &str = "device.db-rewrite";
 const PAGE_SIZE: usize = 4096;
+/// The length of the WAL, in pages, at which a commit of [`Workload::Live`] makes a checkpoint.
+const LIVE_CHECKPOINT_PAGE_COUNT: i32 = 256;
+/// Leaves room for the receipts of a send. Their commit then restarts the WAL, which costs an fsync.
+const DEFERRED_CHECKPOINT_PAGE_COUNT: i32 = LIVE_CHECKPOINT_PAGE_COUNT - 32;
 /// No statement is compiled twice. Values are always bound as parameters, so the program's source
 /// limits the number of statements, and the cache allocates only for those that have run.
 const STATEMENT_CACHE_CAPACITY: usize = usize::MAX;
@@ -63,10 +67,10 @@ pub enum Workload {
 /// Tunes the cache and the WAL. It does not affect durability.
 pub fn set_workload(connection: &Connection, workload: Workload) -> Result<(), Error> {
     Ok(connection.execute_batch(match workload {
-        Workload::Live => {
-            "PRAGMA cache_size = -1024; PRAGMA wal_autocheckpoint = 256;
+        Workload::Live => formatcp!(
+            "PRAGMA cache_size = -1024; PRAGMA wal_autocheckpoint = {LIVE_CHECKPOINT_PAGE_COUNT};
              PRAGMA journal_size_limit = 2097152"
-        }
+        ),
         Workload::Bulk => {
             "PRAGMA cache_size = -4096; PRAGMA wal_autocheckpoint = 4096;
              PRAGMA journal_size_limit = 33554432"
@@ -269,6 +273,26 @@ pub fn truncate_wal(connection: &Connection) -> Result<(), Error> {
 pub fn checkpoint(connection: &Connection) -> Result<(), Error> {
     // ALTER TABLE in a migration opens the temporary database, whose checkpoint would fail.
     run_pragma::<i64>(connection, "PRAGMA main.wal_checkpoint").map(drop)
+}
+
+/// Runs `commit` under [`Workload::Live`], and leaves its checkpoint to [`run_deferred_checkpoint`]
+/// unless the WAL has twice its usual length.
+pub fn defer_checkpoint<T>(connection: &Connection, commit: impl FnOnce() -> T) -> T {
+    sqlite::set_checkpoint_threshold(connection, 2 * LIVE_CHECKPOINT_PAGE_COUNT);
+    let result = commit();
+    sqlite::set_checkpoint_threshold(connection, LIVE_CHECKPOINT_PAGE_COUNT);
+    result
+}
+
+/// Makes a checkpoint if the WAL is nearly long enough for one. No transaction may be open.
+pub fn run_deferred_checkpoint(connection: &Connection) -> Result<(), Error> {
+    let mut statement = connection.prepare_cached("PRAGMA main.wal_checkpoint(NOOP)")?;
+    let (page_count, copied_count): (i32, i32) =
+        statement.query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?;
+    if page_count - copied_count >= DEFERRED_CHECKPOINT_PAGE_COUNT {
+        checkpoint(connection)?;
+    }
+    Ok(())
 }
 
 /// Opens and locks one database of a store. The pragmas in `layout` run if it is empty.

@@ -32,6 +32,12 @@ pub fn measure_dirty_size(connection: &Connection) -> u64 {
     size.unsigned_abs().into()
 }
 
+/// Like `PRAGMA wal_autocheckpoint`, but it cannot fail.
+pub(crate) fn set_checkpoint_threshold(connection: &Connection, page_count: i32) {
+    // SAFETY: the handle is open, and no other thread uses it.
+    unsafe { ffi::sqlite3_wal_autocheckpoint(connection.handle(), page_count) };
+}
+
 /// Returns whether `connection`, which must be in WAL mode, has opened its WAL.
 pub(crate) fn is_wal_open(connection: &Connection) -> bool {
     find_wal(connection).is_some()

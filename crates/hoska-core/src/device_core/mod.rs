@@ -91,6 +91,7 @@ enum Phase {
     ReadRelays,
     StartRelays,
     StepRelays { phase: StepPhase, now: Time, start_sequence: Sequence },
+    Checkpoint { start_sequence: Sequence },
     Finish { start_sequence: Sequence },
 }
 
@@ -334,8 +335,18 @@ impl DeviceCore {
                 let transport = &mut OutputQueue(&mut self.outputs);
                 match self.client.run_phase(phase, &mut self.engine, transport, now) {
                     Some(phase) => Phase::StepRelays { phase, now, start_sequence },
+                    None if self.engine.has_deferred_checkpoint() => {
+                        self.report_progress(self.clock.get_time());
+                        Phase::Checkpoint { start_sequence }
+                    }
                     None => Phase::Finish { start_sequence },
                 }
+            }
+            Phase::Checkpoint { start_sequence } => {
+                if let Err(error) = self.engine.run_deferred_checkpoint() {
+                    tracing::debug!(%error, "a checkpoint failed, so a later commit makes it");
+                }
+                Phase::Finish { start_sequence }
             }
             Phase::Finish { start_sequence } => {
                 self.finish_iteration(start_sequence);

@@ -356,7 +356,13 @@ impl Engine {
     fn commit_transaction(&mut self) -> Result<(), Error> {
         let is_low = self.reserve.space.is_low();
         let release = if is_low { self.reserve.release(&self.connection) } else { Ok(()) };
-        if let Err(error) = release.and_then(|()| self.execute_cached("COMMIT")) {
+        let defers_checkpoint = self.sync_state.is_grouping && self.can_defer_checkpoint();
+        self.sync_state.has_deferred_checkpoint = defers_checkpoint;
+        let commit = || self.execute_cached("COMMIT");
+        if let Err(error) = release.and_then(|()| match defers_checkpoint {
+            true => database::defer_checkpoint(&self.connection, commit),
+            false => commit(),
+        }) {
             // The commit may be on the disk until another overwrites it, and would hide new records.
             self.redo_log.suspend();
             self.roll_back_transaction();

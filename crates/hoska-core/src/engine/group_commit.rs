@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hoska_base::Error;
-use hoska_store::sqlite;
+use hoska_store::database::Workload;
+use hoska_store::{database, sqlite};
 use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
@@ -17,6 +18,8 @@ pub(crate) const WORK_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct SyncState {
     pub is_grouping: bool,
+    /// Whether the last commit has left its checkpoint to [`Engine::run_deferred_checkpoint`].
+    pub has_deferred_checkpoint: bool,
     /// Follows `is_grouping`, but cannot change while a transaction is open.
     is_sync_disabled: bool,
     has_unsynced_commit: bool,
@@ -100,6 +103,29 @@ impl Engine {
         self.sync_state.is_grouping = false;
         self.check_fsync_status()?;
         self.sync_state.sync_wal(&self.connection)
+    }
+
+    /// A backup reads the database file, and a longer WAL needs space.
+    pub(super) fn can_defer_checkpoint(&self) -> bool {
+        self.workload == Workload::Live
+            && !self.backup_source.is_in_use()
+            && !self.reserve.space.is_short()
+    }
+
+    /// Returns whether [`Self::run_deferred_checkpoint`] may have work. It does no I/O. If live messages
+    /// have opened a transaction since the group, the commit of that makes the checkpoint.
+    pub(crate) fn has_deferred_checkpoint(&self) -> bool {
+        self.sync_state.has_deferred_checkpoint
+            && self.connection.is_autocommit()
+            && self.can_defer_checkpoint()
+    }
+
+    /// Makes the checkpoint of a group, whose two fsyncs would have delayed its uploads and replies.
+    pub(crate) fn run_deferred_checkpoint(&mut self) -> Result<(), Error> {
+        self.sync_state.has_deferred_checkpoint = false;
+        self.check_fsync_status()?;
+        database::run_deferred_checkpoint(&self.connection)
+            .map_err(|error| self.sync_state.record_failure(error))
     }
 
     /// Fails once an fsync has: the disk may then have a transaction that the engine has undone.

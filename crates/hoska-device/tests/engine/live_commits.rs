@@ -1,5 +1,6 @@
 //! Live messages are durable through the redo log until the store commits them.
 
+use hoska_device::driver::{Command, CoreOptions, DeviceCore, Output};
 use hoska_device::model::*;
 use hoska_device::sync::store::SyncStore;
 use hoska_device::{Engine, ErrorCategory};
@@ -48,6 +49,34 @@ fn live_messages_do_not_write_the_main_database_until_the_log_is_full() {
         }
     }
     assert_eq!(commit_indices, [256]);
+}
+
+#[test]
+fn checkpoint_follows_the_reply_to_a_send() {
+    let mut alice = Peer::create_user("alice");
+    let group = alice.create_group_with(&mut []);
+    let Peer { engine, directory } = alice;
+    let mut core = DeviceCore::new(engine, CoreOptions { is_offline: true, ..Default::default() });
+    let read_file = |name| std::fs::read(directory.path().join(name)).unwrap();
+    let (mut reply_count, mut checkpoint_count) = (0, 0);
+    for message in build_messages(300) {
+        let database = read_file("device.db");
+        core.handle_command(Command::Call(Box::new(move |engine| {
+            engine.send_messages(group, vec![message]).unwrap();
+            Some(Box::new(|| {}))
+        })));
+        core.handle_timeout();
+        while let Some(output) = core.poll_output().unwrap() {
+            if matches!(output, Output::Reply(_)) {
+                assert!(read_file("device.db") == database, "send {reply_count} had a checkpoint");
+                reply_count += 1;
+            }
+        }
+        checkpoint_count += usize::from(read_file("device.db") != database);
+    }
+    assert_eq!(reply_count, 300);
+    assert!(checkpoint_count >= 3, "only {checkpoint_count} checkpoints");
+    assert!(read_file("device.db-wal").len() <= 1 << 20);
 }
 
 #[test]
