@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use super::activity::{Activity, TimestampingReader};
 use super::gate::GatedReader;
 use super::shaping::{Direction, ShapedReader, TIMER_SLACK};
+use super::timer::Precision;
 use crate::clock::{Micros, RunClock, get_time, sleep_until, to_micros};
 use crate::scenario::{self, Scenario};
 
@@ -41,6 +42,7 @@ pub struct Link {
     /// The packets are shaped outside the process, so the link only disconnects and counts.
     has_packets: bool,
     round_trip: Micros,
+    precision: Precision,
     /// The device polls a fast downlink without delay itself, so a delivery wakes no other thread.
     /// Any other downlink would stand still during a commit if it did.
     is_downlink_polled: bool,
@@ -96,9 +98,15 @@ impl Connector for Link {
 
 impl Link {
     /// Creates a link that runs on the current runtime.
-    pub fn new(profile: LinkProfile, has_packets: bool, relay_addresses: Arc<[String]>) -> Self {
+    pub fn new(
+        profile: LinkProfile,
+        has_packets: bool,
+        precision: Precision,
+        relay_addresses: Arc<[String]>,
+    ) -> Self {
         Self {
             has_packets,
+            precision,
             round_trip: profile.down_delay + profile.up_delay,
             is_downlink_polled: profile.down_delay == 0
                 && profile.down_bytes_per_second >= MIN_POLLED_BYTES_PER_SECOND,
@@ -165,7 +173,7 @@ impl Link {
         if self.is_downlink_polled {
             let (from_relay, to_relay) = socket.into_split();
             let from_relay = TimestampingReader::new(from_relay, relay, &self.activity)?;
-            let downlink = ShapedReader::new(from_relay, self.down.clone());
+            let downlink = ShapedReader::new(from_relay, self.down.clone(), self.precision)?;
             runtime.spawn(self.run_uplink(link_end, to_relay));
             return Ok(Box::new(tokio::io::join(downlink, device_end)));
         }
@@ -174,7 +182,7 @@ impl Link {
             let (from_relay, to_relay) = TcpStream::from_std(socket)?.into_split();
             let from_relay = TimestampingReader::new(from_relay, relay, &self.activity)?;
             let (from_device, mut to_device) = tokio::io::split(link_end);
-            let mut downlink = ShapedReader::new(from_relay, self.down.clone());
+            let mut downlink = ShapedReader::new(from_relay, self.down.clone(), self.precision)?;
             // Dropping the streams tells both ends that the connection is gone.
             tokio::select! {
                 result = self.run_uplink(from_device, to_relay) => result,
@@ -190,7 +198,7 @@ impl Link {
         mut to_relay: OwnedWriteHalf,
     ) -> io::Result<()> {
         let (mut uplink, mut is_up) =
-            (ShapedReader::new(from_device, self.up), self.is_up.subscribe());
+            (ShapedReader::new(from_device, self.up, self.precision)?, self.is_up.subscribe());
         tokio::select! {
             _ = copy(&mut uplink, &mut to_relay) => {}
             _ = is_up.wait_for(|&is_up| !is_up) => {}

@@ -11,6 +11,7 @@ pub mod plan;
 mod queued_changes;
 mod revocations;
 mod shaping;
+mod timer;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
@@ -25,6 +26,7 @@ use tokio::net::UnixStream;
 use tokio::sync::Notify;
 
 pub use link::{Link, LinkProfile, Separation};
+pub use timer::Precision;
 
 use crate::channel::{read_message, write_message};
 use crate::clock::{Micros, RunClock, get_time, sleep_until};
@@ -35,6 +37,7 @@ use observer::KnownGroup;
 use plan::{DevicePlan, Operation, Phase, Progress, is_save_timed};
 use queued_changes::PendingChange;
 use revocations::Revocation;
+use timer::Timer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces [`POLL_INTERVAL`] for the feed of a device that has joined and will not crash.
@@ -77,7 +80,12 @@ pub async fn run(plan: DevicePlan, mut channel: UnixStream) -> Result<()> {
         move || if is_ahead { SystemTime::now() + offset } else { SystemTime::now() - offset };
     let environment = Environment { clock: Box::new(clock), ..Environment::default() };
     let engine = Engine::open(&plan::get_store_directory(&plan.directory), environment)?;
-    let link = Link::new(plan.link, plan.namespace.is_some(), plan.relay_addresses[..].into());
+    let link = Link::new(
+        plan.link,
+        plan.namespace.is_some(),
+        Precision::Microsecond,
+        plan.relay_addresses[..].into(),
+    );
     let options = DeviceOptions {
         connector: Arc::new(link.clone()),
         low_power: plan.low_power,
@@ -185,8 +193,9 @@ impl Application {
         mut operations: &[(Micros, Operation)],
         clock: RunClock,
     ) -> Result<()> {
+        let mut timer = Timer::new(Precision::Microsecond)?;
         while let Some(&(next_time, _)) = operations.first() {
-            clock.sleep_until(next_time).await;
+            timer.sleep_until(clock.origin + next_time).await?;
             // Whatever has become due during the previous operations goes together.
             let now = clock.get_time().max(next_time);
             let (due, later) =

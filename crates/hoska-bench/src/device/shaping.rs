@@ -6,16 +6,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::time::{Instant, Sleep};
 
+use super::timer::{Precision, Timer};
 use crate::clock::{Micros, get_time, to_micros};
 
-/// A segment is released up to this early, because a timer would be later than that.
+/// A segment is released up to this early, which saves a fast downlink a timer for each delivery.
 pub const TIMER_SLACK: Micros = 500;
 /// Data is released in segments that take at most this long to transmit, or one packet.
 const SEGMENT_TIME: Micros = 2000;
@@ -44,7 +43,7 @@ pub struct ShapedReader<R> {
     in_flight: VecDeque<(Micros, Bytes)>,
     /// The time at which this stream's last segment leaves the bottleneck.
     sent_time: Micros,
-    timer: Pin<Box<Sleep>>,
+    timer: Timer,
 }
 
 impl Direction {
@@ -85,9 +84,9 @@ impl Direction {
 
 impl<R: AsyncRead + Unpin> ShapedReader<R> {
     /// Its timer belongs to the runtime on which this is called.
-    pub fn new(source: R, direction: Arc<Direction>) -> Self {
-        let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-        Self { source, direction, in_flight: VecDeque::new(), sent_time: 0, timer }
+    pub fn new(source: R, direction: Arc<Direction>, precision: Precision) -> io::Result<Self> {
+        let timer = Timer::new(precision)?;
+        Ok(Self { source, direction, in_flight: VecDeque::new(), sent_time: 0, timer })
     }
 
     /// Moves what `source` has into the link, as far as the queue has room.
@@ -129,9 +128,8 @@ impl<R: AsyncRead + Unpin> AsyncRead for ShapedReader<R> {
             }
             // The queue may have room again before the first segment arrives.
             let room_time = Some(self.sent_time - MAX_QUEUE_TIME).filter(|&time| time > now);
-            let wait = room_time.map_or(arrival, |time| time.min(arrival)) - now;
-            self.timer.as_mut().reset(Instant::now() + Duration::from_micros(wait.cast_unsigned()));
-            ready!(self.timer.as_mut().poll(context));
+            let wake_time = room_time.map_or(arrival, |time| time.min(arrival));
+            ready!(self.timer.poll_until(context, wake_time))?;
         }
     }
 }
@@ -147,7 +145,8 @@ mod tests {
         let direction = Direction::new(20_000, 4000, 1e5);
         let sent: Vec<u8> = (0..20_000_u32).map(|index| (index % 251) as u8).collect();
         let (start, mut received) = (get_time(), Vec::new());
-        ShapedReader::new(&sent[..], direction.clone()).read_to_end(&mut received).await.unwrap();
+        let reader = ShapedReader::new(&sent[..], direction.clone(), Precision::Microsecond);
+        reader.unwrap().read_to_end(&mut received).await.unwrap();
         assert!(get_time() - start >= 219_000);
         assert_eq!((received, direction.take_byte_count()), (sent, 20_000));
     }

@@ -24,7 +24,7 @@ pub use catalog::Catalog;
 use super::workload::Workload;
 use super::{Connection, Notification};
 use crate::clock::{Micros, RunClock, get_time};
-use crate::device::{Link, LinkProfile};
+use crate::device::{Link, LinkProfile, Precision};
 use crate::record::Arrival;
 use crate::report::{DeliverySample, Measurements, SendSample};
 use crate::schedule::{DeviceIndex, GroupIndex, SendIndex, derive_rng};
@@ -66,7 +66,8 @@ impl StorelessClient {
     pub async fn join(shared: Arc<Shared>, network: Network, device: DeviceIndex) -> Result<Self> {
         let schedule = &shared.workload.schedule;
         let profile = LinkProfile::get(&schedule.scenario, schedule.get_device(device).link_class);
-        let link = Link::new(profile, false, shared.relay_addresses.clone());
+        let link =
+            Link::new(profile, false, Precision::Millisecond, shared.relay_addresses.clone());
         let sockets = RelaySockets::new(Arc::new(link.clone()), network.credential.key.clone());
         let groups: Vec<_> = schedule.list_memberships(device).iter().map(|it| it.group).collect();
         let mut rng = derive_rng(schedule.scenario.seed, "storeless client", device.into());
