@@ -26,10 +26,15 @@ fn measure_message(world: &mut World, devices: [usize; 2], history: &mut History
     world.wait_for_history(devices[1], history, PROMISE)
 }
 
+/// Returns the edge and the standby.
+fn list_relays(world: &World, device: usize) -> [usize; 2] {
+    let connectivity = world.get_connectivity(device);
+    [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()))
+}
+
 /// Returns those of the edge and the standby, in a world of three zones.
 fn list_zones(world: &World, device: usize) -> [usize; 2] {
-    let connectivity = world.get_connectivity(device);
-    [connectivity.edge, connectivity.standby].map(|id| world.find_relay(id.unwrap()) % 3)
+    list_relays(world, device).map(|relay| relay % 3)
 }
 
 fn count_frames(world: &World, kind: &str) -> usize {
@@ -51,6 +56,35 @@ fn message_waits_for_no_timeout_of_a_device_whichever_edge_falls_silent() {
         let latencies = [0, 3, 7, 12, 17, 22, 40, 70, 100, 200, 400, 1000, 3000].map(measure);
         println!("{name}: {latencies:?}");
         assert!(latencies.iter().all(|latency| *latency <= MAX_TAKEOVER_LATENCY));
+    }
+}
+
+#[test]
+fn only_an_idle_receiver_waits_for_a_lease_when_both_its_relays_fall_silent() {
+    let (sender, receiver) = (0, 1);
+    let cases = [
+        (sender, 50, 1500),
+        (sender, 21_000, 1500),
+        (receiver, 50, 1500),
+        (receiver, 21_000, 6000),
+    ];
+    for (role, idle_ms, max_latency_ms) in cases {
+        let (mut world, mut history) = (World::with_zones(12, 3), History::new(1, 1));
+        let mut devices = add_pair(&mut world, &history);
+        world.run_for(PROMISE / 2);
+        let sender_relays = list_relays(&world, devices[sender]);
+        while list_relays(&world, devices[receiver]).iter().any(|it| sender_relays.contains(it)) {
+            devices[receiver] = world.add_member(LinkProfile::REFERENCE, &history);
+            world.run_for(PROMISE / 2);
+        }
+        measure_message(&mut world, devices, &mut history);
+        world.run_for(Duration::from_millis(idle_ms));
+        for relay in list_relays(&world, devices[role]) {
+            world.relays[relay].is_silent = true;
+        }
+        let latency = measure_message(&mut world, devices, &mut history);
+        println!("device {role}, idle for {idle_ms} ms: {latency:?}");
+        assert!(latency <= Duration::from_millis(max_latency_ms));
     }
 }
 
