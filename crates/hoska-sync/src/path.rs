@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hoska_wire::placement::{Partition, SAVED_RECEIPT_COUNT, get_partition};
+use hoska_wire::placement::{
+    FALLBACK_COUNT, Partition, REPLICA_COUNT, SAVED_RECEIPT_COUNT, get_partition,
+};
 use hoska_wire::{Directory, RelayId, Topic};
 
 use crate::ranked_directory::RankedDirectory;
@@ -129,6 +131,19 @@ impl Topology {
         }
         routes.clone_into(&mut self.routes);
         has_changed
+    }
+
+    /// Returns false if every route reports two of the relays that may have saved an event of `topic`.
+    pub fn may_complete(&self, topic: Topic) -> bool {
+        if self.routes.iter().all(|route| route.unreachable_relays.is_empty()) {
+            return true;
+        }
+        let placement = self.directory.get_placement(get_partition(&topic));
+        let candidates = placement.ranking().iter().take(REPLICA_COUNT + FALLBACK_COUNT);
+        self.routes.iter().any(|route| {
+            let missing = candidates.clone().filter(|id| route.unreachable_relays.contains(id));
+            missing.count() < SAVED_RECEIPT_COUNT
+        })
     }
 
     /// Lists the paths to the reachable primary replicas, and to the first fallback replicas, of

@@ -2,7 +2,7 @@
 //!
 //! Every connection needs one round after its subscription, and two disjoint paths whose replicas
 //! have caught up must agree with the device. Where that is impossible, every path gets a round.
-//! Until two are also complete, one path at a time is compared again.
+//! Until two are also complete, one path at a time is compared again, unless an outage rules that out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,6 +61,8 @@ pub(super) struct Goal {
     pub needs_quorum: bool,
     /// Whether the last round has met an overload, which makes replicas incomplete on every path.
     pub is_overloaded: bool,
+    /// False while so many relays are unreachable that no replica can be complete.
+    pub may_complete: bool,
 }
 
 #[derive(Default)]
@@ -157,7 +159,7 @@ impl Plan {
         &self,
         paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
-        Goal { set_size, needs_quorum, is_overloaded }: Goal,
+        Goal { set_size, needs_quorum, is_overloaded, may_complete }: Goal,
         repetition_time: Time,
         is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
@@ -170,7 +172,8 @@ impl Plan {
         let would_confirm = |path| expected_paths.clone().any(|other| other.is_disjoint(path));
         let is_caught_up = has_independent_paths(expected_paths.clone(), set_size);
         let complete_paths = self.iter_complete().chain(pending_paths.iter().copied());
-        let is_complete = has_independent_paths(complete_paths, set_size);
+        let is_finished =
+            has_independent_paths(complete_paths, set_size) || (is_caught_up && !may_complete);
         let has_two_routes = paths.iter().any(|(path, _)| path.connection != paths[0].0.connection);
         let has_confirming_path = (paths.iter()).any(|&(path, role)| {
             role == ReplicaRole::Primary && would_confirm(path) && is_new(path)
@@ -181,7 +184,7 @@ impl Plan {
                 || (is_exhaustive && !self.has_outcome(path))
             {
                 Some(Time::ZERO)
-            } else if is_complete || pending_paths.iter().copied().any(is_on_connection) {
+            } else if is_finished || pending_paths.iter().copied().any(is_on_connection) {
                 None
             } else if is_overloaded && !needs_quorum {
                 (!is_caught_up || role == ReplicaRole::Primary).then_some(repetition_time)

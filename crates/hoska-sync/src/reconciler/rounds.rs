@@ -124,6 +124,9 @@ impl Reconciler {
         class: Class,
         late_path: Option<Path>,
     ) -> Vec<(Path, Time)> {
+        let may_complete = self.topology.may_complete(topic);
+        let Some(state) = self.topics.get_mut(&topic) else { return Vec::new() };
+        state.set_may_complete(may_complete, &mut self.rng, self.last_advance_time);
         let Some(state) = self.topics.get(&topic) else { return Vec::new() };
         let (plan, running) = (&state[class].plan, &state[class].rounds);
         if !plan.is_automatic && plan.requests.is_empty() {
@@ -157,13 +160,17 @@ impl Reconciler {
             });
         }
         let is_exhaustive = class == Class::Control && self.exhaustive_topics.contains(&topic);
+        let set_size = count_replicas(self.topology.directory());
         let mut rounds = plan.list_rounds(
             &paths,
             &pending_paths,
             Goal {
-                set_size: count_replicas(self.topology.directory()),
+                set_size,
                 needs_quorum,
                 is_overloaded: state.has_met_overload,
+                // A further round of control events may still find a read quorum.
+                may_complete: may_complete
+                    || (class == Class::Control && plan.find_quorum_time(set_size).is_none()),
             },
             state.repetition_time,
             is_exhaustive,

@@ -169,6 +169,8 @@ pub(super) struct TopicState {
     /// When the classes without a confirmation are compared again.
     pub repetition_time: Time,
     repetition_count: u32,
+    /// See [`super::plan::Goal::may_complete`].
+    may_complete: bool,
     /// Whether relays were overloaded when the latest round ended.
     pub has_met_overload: bool,
     /// While the topic has imports, the uploaded events with two receipts. A full replica never
@@ -199,6 +201,7 @@ impl TopicState {
             listed_retention_watermark: 0,
             repetition_time: Time::ZERO,
             repetition_count: 0,
+            may_complete: true,
             has_met_overload: false,
             saved_ids: BTreeSet::new(),
         }
@@ -207,6 +210,17 @@ impl TopicState {
     pub fn schedule_repetition(&mut self, rng: &mut StdRng, now: Time) {
         self.repetition_time = now + REPETITION_BACKOFF.draw_delay(self.repetition_count, rng);
         self.repetition_count = self.repetition_count.saturating_add(1);
+    }
+
+    /// The repetitions that an outage has suspended keep their schedule, so a fleet does not make them
+    /// all when the relays return.
+    pub fn set_may_complete(&mut self, may_complete: bool, rng: &mut StdRng, now: Time) {
+        if !std::mem::replace(&mut self.may_complete, may_complete) && may_complete {
+            let earliest_time = now.saturating_sub(4 * REPETITION_BACKOFF.max);
+            while self.repetition_time <= now {
+                self.schedule_repetition(rng, self.repetition_time.max(earliest_time));
+            }
+        }
     }
 
     /// Forgets the closed connections. Their replacements normally precede the next repetition.

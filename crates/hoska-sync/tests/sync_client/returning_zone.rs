@@ -108,6 +108,22 @@ fn resume_relay(world: &mut World, relay: usize) {
 }
 
 #[test]
+fn members_send_no_query_while_no_replica_can_be_complete_and_confirm_afterwards() {
+    let mut fleet = Fleet::start();
+    ZONE.iter().for_each(|relay| fleet.world.relays[*relay].is_silent = true);
+    fleet.run_traffic(10);
+    let device = fleet.world.add_member(LinkProfile::REFERENCE, &fleet.groups[0]);
+    fleet.world.traffic.clear();
+    fleet.run_traffic(OUTAGE_SECONDS);
+    assert_eq!(fleet.world.traffic.get("Query"), None);
+    assert!(fleet.world.devices[device].store.confirmed_topics.is_empty());
+    ZONE.iter().for_each(|relay| resume_relay(&mut fleet.world, *relay));
+    fleet
+        .world
+        .run_until(4 * PROMISE, |world| !world.devices[device].store.confirmed_topics.is_empty());
+}
+
+#[test]
 fn zone_returns_without_work_for_the_members() {
     let mut fleet = Fleet::start();
     fleet.isolate_zone();
