@@ -259,6 +259,11 @@ impl Link {
         self.lag_meter.as_ref().is_some_and(|meter| meter.is_lagging(now))
     }
 
+    /// Like [`Self::is_lagging`], if the relay has written those events at once.
+    pub fn has_live_burst(&self, now: Time) -> bool {
+        self.lag_meter.as_ref().is_some_and(|meter| meter.has_burst(now))
+    }
+
     /// Returns whether the connection has been fast, and its current frame takes longer than a page should.
     pub fn has_slowed_down(&self, now: Time) -> bool {
         let start_time = if self.input.is_empty() { self.last_progress } else { self.frame_start };

@@ -122,9 +122,35 @@ fn draft_is_sealed_while_live_events_exceed_the_downlink() {
     }
 }
 
-/// Expected failure: a known delay in `docs/performance.md`.
 #[test]
-#[should_panic(expected = "the urgent message is late")]
+fn new_messages_overtake_the_drafts_of_another_member_on_a_slow_link() {
+    for seed in 0..3 {
+        let mut run = Run::start_with(&Setup { seed, ..Setup::default() }, 3, 3);
+        let profile = LinkProfile {
+            downlink_bytes_per_second: NonZeroU32::new(7000).unwrap(),
+            uplink_bytes_per_second: NonZeroU32::new(3000).unwrap(),
+            delay_ms: 250,
+        };
+        run.apply(Step::SetLink(Node::Device(1), Some(profile)));
+        run.wait(20_000);
+        // These take the link 30 s.
+        let drafts = run.flood(2, 600, 120);
+        let mut messages = Vec::new();
+        for _ in 0..10 {
+            run.wait(1000);
+            messages.push(run.send(0));
+        }
+        run.wait_until(|run| messages.iter().all(|&message| run.is_applied(1, message)));
+        for message in messages {
+            let latency = run.find_latency(1, message).unwrap();
+            assert!(latency <= Duration::from_secs(10), "seed {seed}: {latency:?}");
+        }
+        assert!(!drafts.clone().all(|draft| run.is_applied(1, draft)));
+        run.finish();
+    }
+}
+
+#[test]
 fn urgent_message_overtakes_the_drafts_of_another_member_on_a_slow_link() {
     (0..4).for_each(check_urgent_message_on_a_slow_link);
 }

@@ -1,9 +1,10 @@
-//! Clears the downlink for the rounds that drafts wait for.
+//! Clears the downlink for new messages, and for the rounds that drafts wait for.
 //!
 //! Live events are the only traffic that no window of the device limits. If they exceed the link's
 //! rate, an answer queues behind them for longer than its round allows sealing, and their packets
 //! displace those of the other connections. Closing the connection is the only way to drop that queue.
-//! The same holds for the pages that were requested before the link's rate has fallen.
+//! The same holds for the pages that were requested before the link's rate has fallen. After a burst,
+//! rounds download the dropped events as a backlog, which new and urgent messages overtake.
 
 use std::time::Duration;
 
@@ -20,12 +21,14 @@ const PAUSE_ROUND_TRIP_COUNT: u32 = 4;
 const MAX_SLOW_REQUEST_LENGTH: usize = 3 * MAX_INLINE_LENGTH;
 
 impl Client {
-    /// Closes the connections that owe pages whose length was chosen for a much faster link.
-    pub(super) fn discard_oversized_pages(&mut self, now: Time) {
+    /// Closes the connections that queue a burst of live events, or owe pages whose length was chosen
+    /// for a much faster link.
+    pub(super) fn discard_long_queues(&mut self, now: Time) {
         for connection in Vec::from_iter(self.sessions.keys().copied()) {
-            if self.links.get(connection).is_some_and(|link| link.has_slowed_down(now))
-                && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH
-            {
+            let Some(link) = self.links.get(connection) else { continue };
+            let has_oversized_pages = link.has_slowed_down(now)
+                && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH;
+            if has_oversized_pages || link.has_live_burst(now) {
                 self.replace_connection(connection, now);
             }
         }

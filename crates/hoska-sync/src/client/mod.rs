@@ -264,7 +264,7 @@ impl Client {
             self.unreported_time += elapsed;
         }
         self.store_retry_time = self.store_retry_time.filter(|time| *time > now);
-        self.discard_oversized_pages(now);
+        self.discard_long_queues(now);
         self.relieve_downlink(now);
         self.links.rebalance(
             self.subscriptions.count_topics(),
