@@ -1,4 +1,5 @@
-//! When this device decides about an exclusion by another device. See `journal/membership-batches.md`.
+//! When this device decides about an exclusion by another device, or about an own one that waits for
+//! the outbox. See `journal/membership-batches.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

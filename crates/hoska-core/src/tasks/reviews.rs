@@ -8,7 +8,6 @@ use hoska_wire::{Class, Envelope, EventId, Topic};
 
 use crate::events::ConditionKind;
 use crate::members;
-use crate::memory::change_batches::ChangeKind;
 use crate::tasks::{queued_changes, rounds};
 use crate::transaction::Transaction;
 
@@ -17,6 +16,9 @@ const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 pub const MAX_KEY_WAIT_COUNT: u32 = 8;
 /// Like key requests, this wait lasts until a replica returns or another device decides.
 pub const SECRET_WAIT_INTERVAL: Duration = Duration::from_secs(5);
+/// A review starts in spite of the outbox after this long without a change. That exceeds a lookup
+/// and a round without a quorum.
+const OUTBOX_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub fn has_local_review(transaction: &Transaction, topic: Topic) -> Result<bool, Error> {
     Ok(transaction.gate.has_row("SELECT 1 FROM reviews WHERE topic = ? AND is_local", [topic.0])?)
@@ -75,10 +77,9 @@ pub fn list_revocation_times(
 
 /// Schedules the review of an exclusion that this device has just made.
 pub fn start_local_review(transaction: &mut Transaction, topic: Topic) -> Result<(), Error> {
-    // A series of exclusions would restart the round that the outbox and queued uploads wait for.
+    // Its round would discard the sync that the outbox and queued uploads need. Without a quorum, each
+    // new one takes seconds.
     let is_deferred = transaction.freshness.is_connected()
-        && (!transaction.freshness.is_control_synced(topic)
-            || transaction.change_batches.has_changes(topic, ChangeKind::Removal))
         && !transaction.changes.stale_topics.contains(&topic)
         && (queued_changes::has_outbox_entries(transaction, topic)?
             || transaction.deferred_events.has_queued_invitations(topic)?);
@@ -86,20 +87,24 @@ pub fn start_local_review(transaction: &mut Transaction, topic: Topic) -> Result
         .gate
         .execute("REPLACE INTO reviews VALUES (?, 1, ?, 0)", (topic.0, !is_deferred))?;
     transaction.work.clear_history_deadline(topic);
-    transaction.review_delays.stop(topic);
     // It counts as unsaved until a sync, because newer members may need a merging key to open it.
     transaction.groups.require_rotation(topic)?;
     transaction.work.add_group(topic);
-    if !is_deferred {
+    if is_deferred {
+        let change_count = transaction.groups.get_joined_group(topic)?.count_changes();
+        transaction.review_delays.start(topic, OUTBOX_TIMEOUT, change_count);
+    } else {
+        transaction.review_delays.stop(topic);
         rounds::request_fresh_sync(transaction, topic);
     }
     Ok(())
 }
 
-/// Starts the review that has let a running round finish. Call it when the outbox has had its turn.
+/// Starts the review that has let the outbox go first. Call it when the outbox has had its turn.
 pub fn resume_local_review(transaction: &mut Transaction, topic: Topic) -> Result<(), Error> {
     let update = "UPDATE reviews SET is_due = 1 WHERE topic = ? AND is_local AND NOT is_due";
     if transaction.gate.execute(update, [topic.0])? > 0 {
+        transaction.review_delays.stop(topic);
         transaction.groups.require_rotation(topic)?;
         rounds::request_fresh_sync(transaction, topic);
     }

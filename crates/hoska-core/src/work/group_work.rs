@@ -102,7 +102,12 @@ pub fn run_group_work_step(
         key_requests::request_blocking_keys(transaction, topic)?;
     }
     let awaits_repair = wrap_repair::repair_bad_keys(transaction, topic, timing)?;
-    let keeps_work = match queue::seal_outbox(transaction, topic, timing)? {
+    let blocker = queue::seal_outbox(transaction, topic, timing)?;
+    // Any other blocker may need the review to end.
+    let is_turn_pending = blocker.as_ref().is_some_and(|it| {
+        matches!(it.kind, BlockerKind::Unsynced | BlockerKind::IncompleteLookup) && !it.is_held
+    });
+    let keeps_work = match blocker {
         None => queued_changes::has_outbox_entries(transaction, topic)?,
         // An export's caller waits for reachable relays, and then repeats the step.
         Some(blocker) if timing == Timing::Immediate && blocker.to_warning().is_none() => {
@@ -112,7 +117,9 @@ pub fn run_group_work_step(
     };
     if !keeps_work && !awaits_repair {
         transaction.work.remove_group(topic);
-        reviews::resume_local_review(transaction, topic)?;
+        if !is_turn_pending {
+            reviews::resume_local_review(transaction, topic)?;
+        }
     }
     Ok(())
 }

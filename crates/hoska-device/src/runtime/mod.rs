@@ -227,6 +227,8 @@ impl Device {
         // Verifying the signatures would block the caller's executor.
         let mut admission =
             self.call(move |engine| engine.prepare_addition(group_id, &contacts)).await?;
+        // Without a quorum, the round and the lookups each take seconds, so they overlap.
+        self.call(move |engine| engine.prepare_change(group_id)).await?;
         admission.lookups = self.wait_for_precondition(admission.to_precondition()).await?;
         self.wait_for_group(group_id).await?;
         self.call_synced(move |engine| engine.admit_members(group_id, &admission, role)).await?;

@@ -252,6 +252,40 @@ fn further_removal_lets_the_round_for_the_outbox_finish_and_is_reviewed_after_a_
     assert_eq!(count_cutoffs(&mut alice), 1);
 }
 
+/// Returns a group and its admin, which has removed a member while a grant waits for its lookup.
+fn remove_during_a_lookup() -> (GroupId, Peer) {
+    let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Allow);
+    let admission = Admission::parse(&[Peer::create_user("carol").get_contact()]).unwrap();
+    alice.admit_members(group, &admission, Role::Member).unwrap();
+    alice.take_changes();
+    alice.remove(group, &mut bob);
+    alice.finish_work();
+    assert_eq!(alice.get_member_names(group), ["alice"]);
+    assert!(!alice.take_changes().stale_topics.contains(&group));
+    (group, alice)
+}
+
+#[test]
+fn removal_is_reviewed_after_the_grant_that_waits_for_its_lookup() {
+    let (group, mut alice) = remove_during_a_lookup();
+    let user = alice.list_unchecked_users().unwrap()[0].user_id();
+    alice.finish_lookups(&[(user, LookupOutcome::Partial)].into()).unwrap();
+    alice.finish_work();
+    // The grant now waits for the upload of the removal's key, until its batch ends.
+    assert!(!alice.take_changes().stale_topics.contains(&group));
+    alice.poll_requests(Duration::from_secs(5)).unwrap();
+    alice.finish_work();
+    assert_eq!(alice.get_member_names(group), ["alice", "carol"]);
+    assert!(alice.take_changes().stale_topics.contains(&group));
+}
+
+#[test]
+fn lookup_that_never_ends_postpones_a_review_for_a_bounded_time() {
+    let (group, mut alice) = remove_during_a_lookup();
+    alice.poll_requests(Duration::from_secs(8)).unwrap();
+    assert!(alice.take_changes().stale_topics.contains(&group));
+}
+
 #[test]
 fn key_request_gets_the_secret_once_the_holder_has_a_permit() {
     let (group, mut alice, mut bob) = create_pair(UnsyncedSealing::Hold);
