@@ -3,12 +3,16 @@
 //! `hoska-core`, `hoska-store` and `hoska-sync` reach clocks, threads and files only through
 //! [`Platform`]. `hoska-native` and the simulator implement it.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int};
 use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use crate::thread_pool::LazyPool;
+
+/// A file control that the VFS may support on a database. Its argument points to a `bool`. While that is
+/// true, the VFS may delay a write until the file's next read, truncation or sync, which reports its error.
+pub const WRITE_BATCHING_OPCODE: c_int = 0x486f_736b;
 
 /// Runs until it returns false.
 pub type PeriodicTask = Box<dyn FnMut() -> bool + Send>;

@@ -6,6 +6,8 @@ use std::ffi::{CStr, OsStr};
 use std::path::Path;
 use std::ptr;
 
+use hoska_base::Error;
+use hoska_base::platform::WRITE_BATCHING_OPCODE;
 use rusqlite::{Connection, ffi};
 
 /// Returns the resolved path of a database. [`Connection::path`] has none that is not UTF-8.
@@ -36,6 +38,29 @@ pub fn measure_dirty_size(connection: &Connection) -> u64 {
 pub(crate) fn set_checkpoint_threshold(connection: &Connection, page_count: i32) {
     // SAFETY: the handle is open, and no other thread uses it.
     unsafe { ffi::sqlite3_wal_autocheckpoint(connection.handle(), page_count) };
+}
+
+/// Commits the open transaction, and lets the VFS join the writes of adjacent pages. Only a commit may
+/// do that: it ends with a sync, whereas a spilled page could fail in a statement that rolls nothing back.
+pub fn commit_in_batches(connection: &Connection) -> Result<(), Error> {
+    // SAFETY: the handle is open, no other thread uses it, and the opcode reads one `bool`.
+    let set_batching = |mut is_enabled: bool| unsafe {
+        let argument = (&raw mut is_enabled).cast();
+        ffi::sqlite3_file_control(
+            connection.handle(),
+            c"main".as_ptr(),
+            WRITE_BATCHING_OPCODE,
+            argument,
+        )
+    };
+    set_batching(true);
+    let result = connection.execute_batch("COMMIT");
+    if ![ffi::SQLITE_OK, ffi::SQLITE_NOTFOUND].contains(&set_batching(false)) {
+        // SQLite has not seen this error, so the state of the file is unknown, as after a failed sync.
+        let code = ffi::Error::new(ffi::SQLITE_IOERR_FSYNC);
+        return Err(rusqlite::Error::SqliteFailure(code, None).into());
+    }
+    Ok(result?)
 }
 
 /// Returns whether `connection`, which must be in WAL mode, has opened its WAL.

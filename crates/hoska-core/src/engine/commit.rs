@@ -7,10 +7,10 @@
 //! have a savepoint, so that their failure costs no replay.
 
 use hoska_base::{Error, ErrorCategory};
-use hoska_store::database;
 use hoska_store::database::Workload;
 use hoska_store::redo_log::Record;
 use hoska_store::reserve::Priority;
+use hoska_store::{database, sqlite};
 use hoska_wire::{Class, Envelope, EventId};
 use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
@@ -358,7 +358,10 @@ impl Engine {
         let release = if is_low { self.reserve.release(&self.connection) } else { Ok(()) };
         let defers_checkpoint = self.sync_state.is_grouping && self.can_defer_checkpoint();
         self.sync_state.has_deferred_checkpoint = defers_checkpoint;
-        let commit = || self.execute_cached("COMMIT");
+        let commit = || match self.workload {
+            Workload::Append => sqlite::commit_in_batches(&self.connection),
+            _ => self.execute_cached("COMMIT"),
+        };
         if let Err(error) = release.and_then(|()| match defers_checkpoint {
             true => database::defer_checkpoint(&self.connection, commit),
             false => commit(),

@@ -1,5 +1,5 @@
-//! The system's SQLite VFS, with stricter and cheaper syncs of a WAL. It also applies two settings that are
-//! otherwise compiler flags, which neither `cargo install` nor an embedding application would pass.
+//! The system's SQLite VFS, with stricter and cheaper syncs of a WAL, and batched writes of a database. It also
+//! applies two settings that are otherwise compiler flags, which neither `cargo install` nor an embedding application would pass.
 //! See `journal/packaging.md`.
 //!
 //! SQLite calls these functions with pointers that are valid for the call, as its documentation of
@@ -15,23 +15,30 @@ use std::{io, ptr};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 
+use self::database_file::DatabaseFile;
 use crate::system::{self, open_directory};
 
 const NAME: &CStr = c"hoska";
+/// Where the file of the wrapped VFS starts in the memory of a [`WalFile`] or a [`DatabaseFile`].
+const INNER_FILE_OFFSET: usize = size_of::<WalFile>();
+const _: () = assert!(size_of::<DatabaseFile>() <= INNER_FILE_OFFSET);
 
 /// Defines a method that calls the same one of the wrapped file.
 macro_rules! forward {
     ($method:ident($($argument:ident: $type:ty),*)) => {{
-        unsafe extern "C" fn forward(wal: *mut sqlite3_file, $($argument: $type),*) -> c_int {
-            // SAFETY: SQLite reaches `WAL_METHODS` only through an open `WalFile`.
+        unsafe extern "C" fn forward(file: *mut sqlite3_file, $($argument: $type),*) -> c_int {
+            // SAFETY: SQLite reaches the method only through an open file that wraps another.
             unsafe {
-                let inner = get_inner_file(wal);
+                let inner = get_inner_file(file);
                 (*(*inner).pMethods).$method.map_or(ffi::SQLITE_MISUSE, |method| method(inner, $($argument),*))
             }
         }
         forward
     }};
 }
+
+// It follows the macro, which it uses.
+mod database_file;
 
 /// Version 1 has no shared memory or mapping, which SQLite uses only on a database file.
 static WAL_METHODS: sqlite3_io_methods = sqlite3_io_methods {
@@ -106,7 +113,7 @@ pub fn register_vfs() -> &'static CStr {
         let Some(&template) = inner.as_ref() else { return };
         let vfs = sqlite3_vfs {
             zName: NAME.as_ptr(),
-            szOsFile: size_of::<WalFile>() as c_int + template.szOsFile,
+            szOsFile: INNER_FILE_OFFSET as c_int + template.szOsFile,
             pNext: ptr::null_mut(),
             pAppData: inner.cast(),
             xOpen: Some(open_file),
@@ -117,10 +124,10 @@ pub fn register_vfs() -> &'static CStr {
     NAME
 }
 
-/// `wal` must point to `szOsFile` bytes.
-unsafe fn get_inner_file(wal: *mut sqlite3_file) -> *mut sqlite3_file {
+/// `file` must point to `szOsFile` bytes.
+unsafe fn get_inner_file(file: *mut sqlite3_file) -> *mut sqlite3_file {
     // SAFETY: `szOsFile` covers both files.
-    unsafe { wal.cast::<WalFile>().add(1).cast() }
+    unsafe { file.byte_add(INNER_FILE_OFFSET) }
 }
 
 unsafe extern "C" fn open_file(
@@ -144,6 +151,13 @@ unsafe extern "C" fn open_file(
             && !name.exists()
         {
             return ffi::SQLITE_CANTOPEN;
+        }
+        if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+            let status = open(inner_vfs, path, get_inner_file(file), flags, output_flags);
+            if status == ffi::SQLITE_OK {
+                file.cast::<DatabaseFile>().write(DatabaseFile::new());
+            }
+            return status;
         }
         if flags & ffi::SQLITE_OPEN_WAL == 0 {
             return open(inner_vfs, path, file, flags, output_flags);
