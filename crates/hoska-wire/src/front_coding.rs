@@ -39,11 +39,14 @@ impl FrontCoded {
 
     /// Restores the envelope. Only the first [`MAX_SHARED_LENGTH`] bytes of `previous` are used.
     pub fn expand(&self, previous: &[u8]) -> Result<Bytes, FrontCodingError> {
-        let shared = previous
-            .get(..self.shared_length.into())
-            .filter(|shared| shared.len() <= MAX_SHARED_LENGTH)
-            .ok_or(FrontCodingError::SharedLength(self.shared_length))?;
+        let shared = &previous[..self.check_shared_length(previous.len())?];
         Ok([shared, &self.suffix].concat().into())
+    }
+
+    fn check_shared_length(&self, previous_length: usize) -> Result<usize, FrontCodingError> {
+        Some(self.shared_length.into())
+            .filter(|&length| length <= previous_length.min(MAX_SHARED_LENGTH))
+            .ok_or(FrontCodingError::SharedLength(self.shared_length))
     }
 }
 
@@ -74,6 +77,23 @@ impl EnvelopeBatch {
         }
         Ok(envelopes)
     }
+
+    /// Like [`Self::expand`], but faster, for a caller that keeps no envelope: all share one allocation.
+    pub fn expand_contiguously(&self) -> Result<Vec<Bytes>, FrontCodingError> {
+        if self.0.len() > MAX_BATCH_LENGTH {
+            return Err(FrontCodingError::BatchLength(self.0.len()));
+        }
+        let lengths = self.0.iter().map(|it| usize::from(it.shared_length) + it.suffix.len());
+        let (mut buffer, mut start) = (Vec::with_capacity(lengths.clone().sum()), 0);
+        for envelope in &self.0 {
+            let end = buffer.len();
+            buffer.extend_from_within(start..start + envelope.check_shared_length(end - start)?);
+            buffer.extend_from_slice(&envelope.suffix);
+            start = end;
+        }
+        let mut buffer = Bytes::from(buffer);
+        Ok(lengths.map(|length| buffer.split_to(length)).collect())
+    }
 }
 
 impl FromIterator<Bytes> for EnvelopeBatch {
@@ -85,5 +105,24 @@ impl FromIterator<Bytes> for EnvelopeBatch {
             coded
         };
         Self(envelopes.into_iter().map(compress).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contiguous_expansion_agrees_with_the_plain_one_for_every_shared_length() {
+        let encodings = [vec![1; 200], vec![1; 130], vec![], vec![2; 5], vec![2; 9]];
+        let batch = EnvelopeBatch::from_iter(encodings.clone().map(Bytes::from));
+        assert_eq!(batch.expand_contiguously().unwrap(), encodings);
+        for index in 0..encodings.len() {
+            for shared_length in 0..=u8::MAX {
+                let mut batch = batch.clone();
+                batch.0[index].shared_length = shared_length;
+                assert_eq!(batch.expand_contiguously(), batch.expand());
+            }
+        }
     }
 }

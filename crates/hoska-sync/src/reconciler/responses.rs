@@ -281,5 +281,5 @@ fn parse_envelopes(page: &EnvelopeBatch, topic: Topic, pool: LazyPool) -> Option
     let parse = |bytes: &Bytes| {
         Envelope::parse(bytes.clone()).ok().filter(|envelope| envelope.topic() == topic)
     };
-    pool.map_in_parallel(&page.expand().ok()?, parse).into_iter().collect()
+    pool.map_in_parallel(&page.expand_contiguously().ok()?, parse).into_iter().collect()
 }
