@@ -11,6 +11,7 @@ use hoska_gate::Candidate;
 use hoska_group::{Message, MessageBatch, Rejection};
 use hoska_wire::Envelope;
 
+use crate::events::records::parse_intact;
 use crate::groups::keyring::ReadKey;
 
 const CHUNK_LENGTH: usize = 128;
@@ -23,10 +24,15 @@ pub struct Unverified {
     pub candidate: Candidate,
     pub envelope: Envelope,
     pub key: Arc<ReadKey>,
+    /// False if the envelope is from the store, and nothing has compared it with its ID since.
+    pub is_id_checked: bool,
 }
 
+/// `None` if the stored envelope does not match its ID.
+pub type Verdict = Option<Result<Message, Rejection>>;
+
 /// Messages, and the verdict of each.
-pub type Verdicts = (Vec<Unverified>, Vec<Result<Message, Rejection>>);
+pub type Verdicts = (Vec<Unverified>, Vec<Verdict>);
 
 type Chunk = (Vec<Unverified>, mpsc::SyncSender<Verdicts>);
 
@@ -109,7 +115,7 @@ impl Verifier {
     }
 
     /// Frees `verdicts` on the pool if it has allocated them, because that takes its allocator's locks.
-    pub fn free_verdicts(&self, verdicts: Vec<Result<Message, Rejection>>) {
+    pub fn free_verdicts(&self, verdicts: Vec<Verdict>) {
         if let Some(pool) = self.queue.as_ref().and_then(|_| self.pool.get()) {
             pool.spawn_fifo(move || drop(verdicts));
         }
@@ -128,12 +134,13 @@ impl Verifier {
     }
 }
 
-fn verify_batch<'a>(
-    messages: impl Iterator<Item = &'a Unverified>,
-) -> Vec<Result<Message, Rejection>> {
+fn verify_batch<'a>(messages: impl Iterator<Item = &'a Unverified>) -> Vec<Verdict> {
     let mut batch = MessageBatch::default();
-    for Unverified { envelope, key, .. } in messages {
-        batch.push(&key.view, &key.content_key, envelope);
-    }
-    batch.verify()
+    let are_intact =
+        Vec::from_iter(messages.map(|Unverified { envelope, key, is_id_checked, .. }| {
+            batch.push(&key.view, &key.content_key, envelope);
+            *is_id_checked || parse_intact(envelope.id(), envelope.bytes().clone()).is_some()
+        }));
+    let verdicts = are_intact.into_iter().zip(batch.verify());
+    verdicts.map(|(is_intact, verdict)| is_intact.then_some(verdict)).collect()
 }

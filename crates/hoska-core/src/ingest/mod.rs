@@ -69,11 +69,15 @@ pub fn run_cascade(transaction: &mut Transaction) -> Result<(), Error> {
             let candidates = transaction.gate.take_released(count_budget, byte_budget)?;
             count_budget -= candidates.len().max(1);
             for candidate in candidates {
-                let Event { id, topic, payload, is_pinned } = candidate.event().clone();
+                let &Event { id, topic, ref payload, is_pinned } = candidate.event();
                 // Relays refused it while it lacked a dependency, and it may be the only copy.
                 transaction.changes.imported_topics.extend(is_pinned.then_some(topic));
                 byte_budget = byte_budget.saturating_sub(payload.len());
-                match parse_intact(id, payload) {
+                let Some(candidate) = message_events::try_queue_released(transaction, candidate)?
+                else {
+                    continue;
+                };
+                match parse_intact(id, candidate.event().payload.clone()) {
                     Some(envelope) => process(transaction, candidate, envelope)?,
                     None => transaction.gate.refetch(candidate)?,
                 }
@@ -109,11 +113,12 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
     let own_device = transaction.profile.get_device_id();
     let mut own_chunk_topics = BTreeSet::new();
     while let Some((messages, verdicts)) = transaction.verifier.take_verdicts() {
-        for (Unverified { candidate, envelope, key }, verdict) in
+        for (Unverified { candidate, envelope, key, .. }, verdict) in
             messages.into_iter().zip(&verdicts)
         {
             match verdict {
-                Ok(message) => {
+                None => transaction.gate.refetch(candidate)?,
+                Some(Ok(message)) => {
                     message_events::apply_message(
                         transaction,
                         candidate,
@@ -133,7 +138,9 @@ fn apply_verified_messages(transaction: &mut Transaction) -> Result<(), Error> {
                         }
                     }
                 }
-                Err(rejection) => transaction.gate.reject(candidate, &rejection.to_string())?,
+                Some(Err(rejection)) => {
+                    transaction.gate.reject(candidate, &rejection.to_string())?
+                }
             }
         }
         transaction.verifier.free_verdicts(verdicts);

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use hoska_base::Error;
 use hoska_base::model::Sequence;
-use hoska_gate::{Candidate, Condition, Ready};
+use hoska_gate::{Candidate, Condition, Event, Ready};
 use hoska_group::{Author, Group, Message, Rejection};
-use hoska_wire::{Class, Envelope, EventId, codec};
+use hoska_wire::{Class, Envelope, EventId, Header, Seal, codec};
 
 use crate::events::ConditionKind;
 use crate::events::records::{Annotation, parse_intact};
@@ -49,12 +49,38 @@ pub fn process_message(
             let parent =
                 header.dependencies.first().filter(|&&id| !transaction.gate.is_unresolved(id));
             if let Some(ready) = transaction.gate.check(ready.into(), parent.copied())? {
-                transaction.verifier.push(Unverified { candidate: ready.into(), envelope, key });
+                let candidate = ready.into();
+                transaction.verifier.push(Unverified {
+                    candidate,
+                    envelope,
+                    key,
+                    is_id_checked: true,
+                });
             }
             return Ok(());
         }
     };
     Ok(transaction.gate.reject(ready, &rejection.to_string())?)
+}
+
+/// Queues a released event for verification if it is a message without a parent, under a readable key.
+/// The verifier then also compares it with its ID, off the writer. Returns the candidate otherwise.
+pub fn try_queue_released(
+    transaction: &mut Transaction,
+    candidate: Candidate,
+) -> Result<Option<Candidate>, Error> {
+    let Event { id, payload, .. } = candidate.event();
+    if let Ok(envelope) = Envelope::parse_stored(*id, payload.clone())
+        && let &Header { seal: Seal::Member { key_id }, class, .. } = envelope.header()
+        && class != Class::Control
+        && envelope.header().dependencies.is_empty()
+        && let KeyAccess::Readable(key) =
+            stored::get_key_access(transaction, envelope.topic(), key_id)?
+    {
+        transaction.verifier.push(Unverified { candidate, envelope, key, is_id_checked: false });
+        return Ok(None);
+    }
+    Ok(Some(candidate))
 }
 
 /// The author of a further reply must upload the whole thread to a fallback replica, or after

@@ -98,6 +98,28 @@ fn event_with_a_flipped_bit_is_fetched_again() {
 }
 
 #[test]
+fn message_with_a_flipped_bit_is_fetched_again_when_its_key_arrives() {
+    // The ciphertext, the topic, the epoch and the key.
+    for header_offset in [None, Some(10), Some(38), Some(50)] {
+        let [mut alice, mut bob, mut carol] = ["alice", "bob", "carol"].map(Peer::create_user);
+        let group = alice.create_group_with(&mut [&mut bob, &mut carol]);
+        alice.remove(group, &mut carol);
+        let [_, second] = ["first", "second"].map(|text| alice.send_text(group, text));
+        let (_, damaged) = withhold(alice.export(), second);
+        let (others, key) = withhold(alice.export(), damaged.header().key_id().unwrap());
+        bob.deliver(others);
+        assert_eq!(bob.get_event_state(second).unwrap(), EventState::Held);
+
+        let distance = header_offset.map_or(0, |offset| damaged.header_bytes().len() - offset);
+        let mut bob = flip_bit(bob, &damaged, distance);
+        bob.deliver(vec![key]);
+        assert_eq!(bob.get_texts(group), ["first"]);
+        answer_requests(&mut bob, &mut alice);
+        assert_eq!(bob.get_texts(group), ["first", "second"], "{header_offset:?}");
+    }
+}
+
+#[test]
 fn control_event_with_a_flipped_bit_is_fetched_again() {
     let [mut alice, mut bob] = ["alice", "bob"].map(Peer::create_user);
     let group = alice.create_group_with(&mut [&mut bob]);
