@@ -13,6 +13,7 @@ from check.host import Host
 from check.local import run_locally
 from check.population import create_population
 from check.report import verify_records
+from check.zones import run_with_zones
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -26,22 +27,25 @@ def build_parser() -> argparse.ArgumentParser:
 
     local = add_command("local", "run relays, devices, faults and the checker on this machine")
     browser = add_command("browser", "like local, with four devices in browsers and their faults")
+    zones = add_command("zones", "the large run, in three zones of a new network namespace")
     create = add_command("create", "create the users, devices and groups")
     load = add_command("load", "run the workload on the devices of one host")
     audit = add_command("audit", "read everything with the witness, if it is on this host")
     settle = add_command("settle", "let the devices of one host converge, and take snapshots")
     verify = add_command("verify", "check records against every rule")
-    for command in (local, browser, create, load, audit, settle):
+    for command in (local, browser, zones, create, load, audit, settle):
         command.add_argument("--hoska", type=Path, required=True, help="the binary")
-    for command in (local, browser, create, load):
+    for command in (local, browser, zones, create, load):
         command.add_argument("--seed", type=int, default=1)
-    for command in (local, browser, load):
+    for command in (local, browser, zones, load):
         command.add_argument("--send-interval", type=float, default=0.2, help="seconds, per device")
     for command in (load, audit, settle):
         command.add_argument("--host", type=int, required=True, help="the index of this host")
         command.add_argument("--record", type=Path, required=True, help="the file to append to")
     local.add_argument("--rounds", type=int, default=1, help="how often to inject each fault")
     browser.add_argument("--app", type=Path, required=True, help="the result of hoska-app write")
+    zones.add_argument("--app", type=Path, help="also run four browsers with this app")
+    zones.add_argument("--relay-count", type=int, default=12, help="9 or more")
     create.add_argument("--network", type=Path, required=True, help="the network file")
     create.add_argument("--host-count", type=int, required=True)
     load.add_argument("--duration", type=float, required=True, help="seconds")
@@ -72,6 +76,9 @@ def main() -> int:
     if options.command == "browser":
         arguments = (options.app, options.send_interval, options.seed)
         return 0 if run_with_browsers(options.hoska, options.directory, *arguments) else 1
+    if options.command == "zones":
+        settings = (options.app, options.relay_count, options.send_interval, options.seed)
+        return 0 if run_with_zones(options.hoska, options.directory, *settings) else 1
     if options.command == "create":
         create_population(
             options.hoska, options.network, options.directory, options.host_count, options.seed

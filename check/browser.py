@@ -14,9 +14,10 @@ from pathlib import Path
 from check.client import UnreachableError, run_command, start_device
 from check.faults import FAULT_DURATION_S, record_fault
 from check.host import Host
-from check.local import LINK_INTERVAL_S, RELAY_COUNT, FaultInjector, finish_run, start_relays
+from check.local import LINK_INTERVAL_S, RELAY_COUNT, finish_run, start_relays
 from check.population import BACKUP_PASSPHRASE, MANIFEST_NAME, Device, create_population
 from check.recorder import DeviceRecorder
+from check.relays import RelayFaultInjector
 from check.report import verify_records
 
 BRIDGE = Path(__file__).parent.parent / "crates/hoska/web/tests/app/bridge.js"
@@ -62,7 +63,12 @@ class BrowserRecorder(DeviceRecorder):
         return 0
 
 
-class MixedHost(Host):
+class BrowserHost(Host):
+    def _create_recorder(self, device: Device) -> DeviceRecorder:
+        return BrowserRecorder(BRIDGE, self._directory, device, self.writer)
+
+
+class MixedHost(BrowserHost):
     """Runs the devices of both hosts. Only the network faults tell them apart."""
 
     def __init__(self, binary: Path, directory: Path, record_path: Path) -> None:
@@ -70,17 +76,26 @@ class MixedHost(Host):
         self._devices = self._population.devices
 
     def _create_recorder(self, device: Device) -> DeviceRecorder:
-        if device.host != BROWSER_HOST:
-            return super()._create_recorder(device)
-        return BrowserRecorder(BRIDGE, self._directory, device, self.writer)
+        host_type = BrowserHost if device.host == BROWSER_HOST else Host
+        return host_type._create_recorder(self, device)
 
 
-def move_devices_to_browsers(binary: Path, directory: Path) -> None:
+def serve_app(binary: Path, app_directory: Path, stack: ExitStack) -> None:
+    """Serve the app, and set the environment variables that a bridge needs."""
+    command = [f"{binary}-app", "serve", str(app_directory), "--listen=127.0.0.1:0"]
+    server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+    stack.callback(server.kill)
+    assert server.stdout is not None
+    os.environ["HOSKA_APP_URL"] = server.stdout.readline().strip()
+    os.environ["HOSKA_BACKUP_PASSPHRASE"] = BACKUP_PASSPHRASE
+
+
+def move_devices_to_browsers(binary: Path, directory: Path, host: int) -> None:
     """Replace the store of each browser device with a backup, which its browser restores."""
     manifest = json.loads((directory / MANIFEST_NAME).read_text())
     for device in manifest["devices"]:
         if device["name"] in BROWSER_DEVICE_NAMES:
-            device["host"] = BROWSER_HOST
+            device["host"] = host
             store, backup = directory / device["name"], directory / "backup"
             options = ["--passphrase", "--data-dir", store, backup]
             run_command(binary, "backup", *options, input_text=BACKUP_PASSPHRASE)
@@ -154,23 +169,17 @@ def run_with_browsers(
     device_directory, record_path = directory / "devices", directory / "record.ndjson"
     dead_zone = directory / "dead-zone"
     with ExitStack() as stack:
-        command = [f"{binary}-app", "serve", str(app_directory), "--listen=127.0.0.1:0"]
-        server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
-        stack.callback(server.kill)
-        assert server.stdout is not None
-        os.environ["HOSKA_APP_URL"] = server.stdout.readline().strip()
+        serve_app(binary, app_directory, stack)
         os.environ["HOSKA_DEAD_ZONE_FILE"] = str(dead_zone)
-        os.environ["HOSKA_BACKUP_PASSPHRASE"] = BACKUP_PASSPHRASE
-
         network_file, relays = start_relays(binary, directory / "relays", stack)
         create_population(binary, network_file, device_directory, host_count=1, seed=seed)
-        move_devices_to_browsers(binary, device_directory)
+        move_devices_to_browsers(binary, device_directory, BROWSER_HOST)
         host = MixedHost(binary, device_directory, record_path)
         with host.run_load(send_interval_s, LINK_INTERVAL_S, seed) as recorders:
             inject_browser_faults(host, recorders, dead_zone)
-            injector = FaultInjector(host, relays, recorders, seed)
-            injector.inject_relay_pause()
-            injector.inject_full_relays([0, BROWSER_HOST])
+            injector = RelayFaultInjector(host.writer, relays, [0, BROWSER_HOST], seed)
+            injector.pause_relay()
+            injector.fill_all_relays()
             time.sleep(FAULT_DURATION_S)
         finish_run(host, relays)
     return verify_records(device_directory, [record_path])

@@ -15,6 +15,7 @@ from check.record import Json
 REQUEST_TIMEOUT_S = 60
 START_TIMEOUT_S = 60
 PAGE_LIMIT = 1000
+OPERATION_FIELDS = ("state", "event_id", "relays", "error", "sealed_unsynced")
 
 ProcessType = type["subprocess.Popen[bytes]"]
 
@@ -96,7 +97,7 @@ class Client:
             if error.status != 404:
                 raise
             return None
-        return {name: operation[name] for name in ("state", "event_id", "relays", "error")}
+        return {name: operation[name] for name in OPERATION_FIELDS}
 
     def follow_feed(self, after: int) -> Iterator[Json]:
         """Yield feed entries from the event stream until the connection ends."""

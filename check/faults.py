@@ -25,9 +25,8 @@ def record_fault(
     start = time.time()
     yield
     sides = [] if relay_count is None else [{"hosts": list(hosts), "relay_count": relay_count}]
-    writer.append(
-        "fault", time=start, end=time.time(), description=description, sides=sides, **fields
-    )
+    fields = {"description": description, "sides": sides, **fields}
+    writer.append("fault", time=start, end=time.time(), **fields)
 
 
 class DeviceFaultInjector:
@@ -64,7 +63,7 @@ class DeviceFaultInjector:
 
     def roll_back_devices(self) -> None:
         recorders = self._sample_role("guest") + self._sample_role("member")
-        with record_fault(self._writer, f"roll back {len(recorders)} devices"):
+        with record_fault(self._writer, "roll back devices"):
             backups = [recorder.copy_store() for recorder in recorders]
             time.sleep(FAULT_DURATION_S)
             for recorder, backup in zip(recorders, backups, strict=True):

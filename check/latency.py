@@ -11,6 +11,10 @@ from check.record import Json
 
 Interval = tuple[float, float]
 
+MAX_DELIVERY_S = 10.0
+# A fault takes effect and ends some time within the command that injects or undoes it.
+FAULT_MARGIN_S = 1.0
+
 
 @dataclass(frozen=True, order=True)
 class Application:
@@ -58,12 +62,16 @@ class Reachability:
                 outages[-1] = (outages[-1][0], line["time"])
             elif line["type"] == "down" and not is_down:
                 outages.append((line["time"], inf))
+        self._stops = {name: list(outages) for name, outages in self._outages.items()}
+        self._quorum_outages: dict[int, list[Interval]] = defaultdict(list)
         for fault in history.lines["fault"]:
             interval = (fault["time"], fault["end"])
             sides = fault.get("sides", [])
             for side in sides:
                 for host in side["hosts"]:
                     self._sides[host].append((interval, side["relay_count"]))
+                    if side["relay_count"] < 2 or side.get("lacks_quorum"):
+                        self._quorum_outages[host].append(interval)
                 for device in history.population.devices:
                     if side["relay_count"] == 0 and device.host in side["hosts"]:
                         self._outages[device.name].append(interval)
@@ -73,6 +81,13 @@ class Reachability:
 
     def list_outages(self, device: Device) -> list[Interval]:
         return self._outages[device.name]
+
+    def list_stops(self, device: Device) -> list[Interval]:
+        """Return when the process of `device` was stopped or paused."""
+        return self._stops[device.name]
+
+    def list_quorum_outages(self, device: Device) -> list[Interval]:
+        return self._quorum_outages[device.host]
 
     def list_partitions(self, source: Device, recipient: Device) -> list[Interval]:
         return self._partitions[source.host, recipient.host]
@@ -84,6 +99,19 @@ class Reachability:
         ]
 
 
+def list_joining_excuses(
+    history: History, reachability: Reachability, issuer: Device, device: Device
+) -> list[Interval]:
+    """Until `device` is in a group, only `issuer` may have its link or its credential."""
+    times = (
+        line["time"]
+        for line in history.lines_by_device[device.name]
+        if line["type"] == "feed" and line["entry"]["kind"] == "create"
+    )
+    unreachable = reachability.list_outages(issuer) + reachability.list_partitions(issuer, device)
+    return truncate_intervals(unreachable, next(times, inf))
+
+
 def list_link_excuses(
     history: History, reachability: Reachability, spare: Device
 ) -> list[Interval]:
@@ -92,14 +120,8 @@ def list_link_excuses(
     if not links:
         return [(0, inf)]
     linker = history.devices[links[0].line["device"]]
-    times = (
-        line["time"]
-        for line in history.lines["feed"]
-        if line["device"] == spare.name and line["entry"]["kind"] == "create"
-    )
-    unreachable = reachability.list_outages(linker) + reachability.list_partitions(linker, spare)
     revocations = [(change.line["time"], inf) for change in history.list_changes("revoke", spare)]
-    joining = truncate_intervals(unreachable, next(times, inf))
+    joining = list_joining_excuses(history, reachability, linker, spare)
     return [(0, links[0].end_time), *joining, *revocations]
 
 
@@ -140,16 +162,19 @@ def list_absences(
 def measure_deliveries(history: History) -> Iterator[Delivery]:
     reachability = Reachability(history)
     applications_by_event = index_applications(history)
-    end_time = max((line["time"] for lines in history.lines.values() for line in lines), default=0)
+    end_time = history.end_time
 
     for recipient in history.population.devices:
         recipient_excuses = list(reachability.list_outages(recipient))
         if recipient.role == "spare":
             recipient_excuses += list_link_excuses(history, reachability, recipient)
+        if recipient.role == "applicant":
+            admin = history.devices[history.population.get_link(recipient).admin]
+            recipient_excuses += list_joining_excuses(history, reachability, admin, recipient)
         rollbacks = [line for line in history.lines["rollback"] if line["device"] == recipient.name]
         removals = {
             event_id: change.line
-            for event_id, change in history.membership_changes.items()
+            for event_id, change in history.membership_changes
             if (change.line["action"], change.line["target"]) == ("remove", recipient.name)
         }
         for send in history.sends.values():
@@ -178,7 +203,7 @@ def measure_deliveries(history: History) -> Iterator[Delivery]:
                 yield Delivery(send, recipient, find_longest_gap(start, end, unreachable))
 
 
-def measure_saves(history: History) -> Iterator[tuple[Send, float]]:
+def measure_saves(history: History) -> Iterator[tuple[Send, Interval]]:
     """Yield each saved send of a permanent member, and its longest wait with two relays."""
     reachability = Reachability(history)
     for send in history.sends.values():
@@ -187,15 +212,16 @@ def measure_saves(history: History) -> Iterator[tuple[Send, float]]:
             # A reply also needs its thread, which only relays on another side may store.
             excused = reachability.list_relay_outages(sender, inf if send.line["parent"] else 1)
             excused += reachability.list_outages(sender)
-            start, end = find_longest_gap(send.line["time"], send.saved_time, excused)
-            yield send, end - start
+            yield send, find_longest_gap(send.line["time"], send.saved_time, excused)
 
 
 def measure_changes(history: History) -> Iterator[tuple[Change, float]]:
     """Yield each membership change, and its longest wait for its event with two relays."""
     reachability = Reachability(history)
     applications = index_applications(history)
-    for event_id, change in history.membership_changes.items():
+    for event_id, change in history.membership_changes:
+        if change.line["type"] == "application":
+            continue
         admin = history.devices[change.line["device"]]
         excused = reachability.list_relay_outages(admin, 1) + reachability.list_outages(admin)
         seal_time = applications[admin.name, event_id][0].time

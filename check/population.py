@@ -3,7 +3,8 @@
 import json
 import random
 import shutil
-from dataclasses import asdict, dataclass
+from collections.abc import Callable
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +14,8 @@ from check.record import Json
 # An admin changes the members of one group. A linker links and revokes its own spare devices.
 # A guest is added and removed. A member is in every group, and its store is rolled back and wiped.
 # The witness is in every group and stays off until the audit.
-Role = Literal["admin", "linker", "guest", "member", "witness", "spare"]
+# An applicant asks to join through an enrollment link, and is never removed.
+Role = Literal["admin", "linker", "guest", "member", "witness", "spare", "applicant"]
 USER_COUNTS: dict[Role, int] = {"admin": 4, "linker": 3, "guest": 5, "member": 2, "witness": 1}
 INITIAL_MEMBER_COUNTS: dict[Role, int] = {
     "admin": 2,
@@ -23,6 +25,10 @@ INITIAL_MEMBER_COUNTS: dict[Role, int] = {
     "witness": 1,
 }
 SPARES_PER_LINKER = 3
+APPLICANTS_PER_HOST = 3
+# The issuer of each link, and whether it approves automatically. Each has too many applicants.
+LINK_ISSUERS = {"admin1": False, "admin2": True}
+MAX_LINK_USES = 3
 MANIFEST_NAME = "population.json"
 NETWORK_NAME = "network.json"
 # The backup of a new store, which has an identity and no group.
@@ -54,9 +60,24 @@ class Group:
 
 
 @dataclass(frozen=True)
+class Link:
+    link_id: str
+    admin: str
+    group_id: str
+    is_automatic: bool
+    max_uses: int
+    # The admin of a link that is not automatic declines the first one.
+    applicants: list[str]
+
+
+@dataclass(frozen=True)
 class Population:
     devices: list[Device]
     groups: list[Group]
+    links: list[Link] = field(default_factory=list)
+
+    def get_link(self, applicant: Device) -> Link:
+        return next(link for link in self.links if applicant.name in link.applicants)
 
     def select_devices(self, role: Role) -> list[Device]:
         return [device for device in self.devices if device.role == role]
@@ -67,7 +88,12 @@ def load_population(directory: Path) -> Population:
     return Population(
         [Device(**fields) for fields in manifest["devices"]],
         [Group(**fields) for fields in manifest["groups"]],
+        [Link(**fields) for fields in manifest["links"]],
     )
+
+
+def save_population(directory: Path, population: Population) -> None:
+    (directory / MANIFEST_NAME).write_text(json.dumps(asdict(population), indent=1))
 
 
 def create_store(binary: Path, network_file: Path, store: Path, is_sibling: bool = False) -> Json:
@@ -79,14 +105,23 @@ def create_store(binary: Path, network_file: Path, store: Path, is_sibling: bool
 
 
 def create_population(
-    binary: Path, network_file: Path, directory: Path, host_count: int, seed: int
+    binary: Path,
+    network_file: Path,
+    directory: Path,
+    host_count: int,
+    seed: int,
+    issue_credential: Callable[[str], Path] | None = None,
 ) -> Population:
-    """Create every store under `directory`, without a connection."""
+    """Create every store under `directory`, without a connection.
+
+    `issue_credential` returns the network file for a device name. By default all share one.
+    """
     population = Population([], [])
 
     def create_device(name: str, role: Role, owner: Device | None = None) -> Device:
         store = directory / name
-        identity = create_store(binary, network_file, store, is_sibling=owner is not None)
+        own_file = issue_credential(name) if issue_credential else network_file
+        identity = create_store(binary, own_file, store, is_sibling=owner is not None)
         if role == "member":
             backup_directory = store.with_suffix(EMPTY_BACKUP_SUFFIX)
             options = ["--passphrase", "--data-dir", store, backup_directory]
@@ -122,5 +157,31 @@ def create_population(
         group = json.loads(run_command(binary, "--json", "group", "create", *arguments))
         user_ids = [member.user_id for member in [admin, *members]]
         population.groups.append(Group(group["group_id"], admin.name, user_ids))
-    (directory / MANIFEST_NAME).write_text(json.dumps(asdict(population), indent=1))
+    save_population(directory, population)
     return population
+
+
+def add_applicants(binary: Path, directory: Path, host_count: int) -> None:
+    """Create the enrollment links, and the stores of those who ask to join at their first start."""
+    population = load_population(directory)
+    names = [f"applicant{index}" for index in range(APPLICANTS_PER_HOST * host_count)]
+    link_texts: dict[str, str] = {}
+    for index, (admin, is_automatic) in enumerate(LINK_ISSUERS.items()):
+        group_id = next(group.group_id for group in population.groups if group.admin == admin)
+        arguments = ["--data-dir", directory / admin, group_id, f"--max-uses={MAX_LINK_USES}"]
+        arguments += ["--approve-automatically"] * is_automatic
+        link = json.loads(run_command(binary, "--json", "enroll", "create-link", *arguments))
+        applicants = names[index :: len(LINK_ISSUERS)]
+        link_texts |= dict.fromkeys(applicants, link["link"])
+        population.links.append(
+            Link(link["link_id"], admin, group_id, is_automatic, MAX_LINK_USES, applicants)
+        )
+    for index, name in enumerate(names):
+        store = directory / name
+        run_command(
+            binary, "init", "--data-dir", store, "--name", name, "--enroll", link_texts[name]
+        )
+        identity = json.loads(run_command(binary, "--json", "me", "--data-dir", store))
+        ids = (identity["user_id"], identity["device_id"])
+        population.devices.append(Device(name, "applicant", index % host_count, *ids, ""))
+    save_population(directory, population)

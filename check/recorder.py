@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from check.client import (
+    ApiError,
     Client,
     ProcessType,
     UnreachableError,
@@ -29,11 +30,16 @@ PROGRESS_INTERVAL_S = 0.5
 MAX_POLLED_OPERATIONS = 30
 RECOVERY_OPERATION_COUNT = 60
 RECOVERY_ENTRY_COUNT = 300
+RECENT_OWN_MESSAGE_COUNT = 30
 MESSAGE_FIELDS = ("event_id", "author_user_id", "text", "parent", "after_removal")
 
 
 def select_message_fields(message: Json) -> Json:
-    return {field: message[field] for field in MESSAGE_FIELDS}
+    fields = {field: message[field] for field in MESSAGE_FIELDS}
+    for name in ("edit", "retraction"):
+        if correction := message.get(name):
+            fields[name] = {key: correction[key] for key in ("event_id", "user_id")}
+    return fields
 
 
 def copy_durably(source: str, destination: str) -> None:
@@ -65,11 +71,15 @@ class DeviceRecorder:
         # Operation ID -> last recorded state, for operations that are neither saved nor failed.
         self.open_operations: dict[str, str] = {}
         self.recent_event_ids: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=200))
+        # The group and event ID of recent messages of this device's user, and of the device itself.
+        self.user_messages: deque[tuple[str, str]] = deque(maxlen=RECENT_OWN_MESSAGE_COUNT)
+        self.device_messages: deque[tuple[str, str]] = deque(maxlen=RECENT_OWN_MESSAGE_COUNT)
         self.recent_operation_ids: deque[str] = deque(maxlen=RECOVERY_OPERATION_COUNT)
         self.rollback_count = 0
         self._writer = writer
         self._refused_operation_ids: set[str] = set()
         self._unread_entries: deque[Json] = deque()
+        self._snapshot_ids: set[str] = set()
         self._step_locks: list[threading.Lock] = []
 
     def record(self, line_type: str, **fields: object) -> None:
@@ -174,6 +184,8 @@ class DeviceRecorder:
         self.sequence = min(self.sequence, backup.sequence)
         self.open_operations = backup.open_operations
         self.recent_event_ids.clear()
+        self.user_messages.clear()
+        self.device_messages.clear()
         self.recent_operation_ids.clear()
         self._unread_entries.clear()
         self.start_process()
@@ -212,20 +224,45 @@ class DeviceRecorder:
         for entry in self.client.follow_feed(self.sequence):
             self.record("feed", entry=entry)
             self.sequence = entry["sequence"]
-            if entry["kind"] == "message" and entry["change"] == "applied":
+            is_readable = entry["change"] in ("applied", "flagged")
+            if entry["kind"] in ("message", "correction") and is_readable:
                 self._unread_entries.append(entry)
 
     def _record_progress(self) -> None:
         """Bound the times of applied entries that `_record_feed` has not reached yet."""
-        self.record("progress", sequence=self.client.get_json("/v1/status")["sequence"])
+        start = time.time()
+        status = self.client.get_json("/v1/status")
+        self.record("progress", sequence=status["sequence"])
+        if self.device.role in ("admin", "linker"):
+            pending = []
+            if status["pending_exclusions"]:
+                pending = self.client.get_json("/v1/pending-exclusions")["exclusions"]
+            targets = [item.get("device_id") or item["user_id"] for item in pending]
+            self.record("pending", start=start, target_ids=targets)
 
     def _record_messages(self) -> None:
         while self._unread_entries:
             entry = self._unread_entries.popleft()
-            group_id, event_id = entry["group_id"], entry["event_id"]
-            message = self.client.get_json(f"/v1/groups/{group_id}/messages/{event_id}")
-            self.record("shown", group_id=group_id, message=select_message_fields(message))
-            self.recent_event_ids[group_id].append(event_id)
+            group_id, event_id = (
+                entry["group_id"],
+                entry.get("target_event_id") or entry["event_id"],
+            )
+            sequence = self.sequence
+            try:
+                message = self.client.get_json(f"/v1/groups/{group_id}/messages/{event_id}")
+            except ApiError as error:
+                # The target of a correction may arrive later, or be unreadable.
+                if error.status == 404 and entry["kind"] == "correction":
+                    continue
+                raise
+            fields = select_message_fields(message)
+            self.record("shown", group_id=group_id, sequence=sequence, message=fields)
+            if (entry["kind"], entry["change"]) == ("message", "applied"):
+                self.recent_event_ids[group_id].append(event_id)
+                if message["author_user_id"] == self.device.user_id:
+                    self.user_messages.append((group_id, event_id))
+                if message["author_device_id"] == self.device.device_id:
+                    self.device_messages.append((group_id, event_id))
 
     def _record_operations(self) -> None:
         """Poll round-robin, so that operations that stay open do not hide later ones."""
@@ -243,6 +280,7 @@ class DeviceRecorder:
                 self.open_operations[operation_id] = operation["state"]
 
     def record_snapshot(self, phase: str) -> None:
+        first_sequence = self.sequence
         groups = {}
         for summary in self.client.get_json("/v1/groups")["groups"]:
             group_id = summary["group_id"]
@@ -254,7 +292,18 @@ class DeviceRecorder:
         # The status is read last and names its sequence, so the two describe the same prefix.
         status = self.client.get_json("/v1/status")
         feed = [item for item in self.client.list_feed() if item["sequence"] <= status["sequence"]]
+        self._snapshot_ids = {
+            item["event_id"]
+            for item in feed
+            if item["kind"] in ("message", "correction") and item["change"] == "applied"
+        }
         missing = self.client.get_json("/v1/held")["missing"]
-        self.record(
-            "snapshot", phase=phase, groups=groups, status=status, feed=feed, missing=missing
-        )
+        fields = {"groups": groups, "status": status, "feed": feed, "missing": missing}
+        if self.device.role == "applicant":
+            fields["enrollment"] = self.client.get_json("/v1/enrollment")
+        self.record("snapshot", phase=phase, first_sequence=first_sequence, **fields)
+
+    def record_export(self, export: bytes) -> None:
+        """Record which events of the last snapshot `export` omits."""
+        exported_ids = {json.loads(line)["id"] for line in export.splitlines()}
+        self.record("export", omitted_ids=sorted(self._snapshot_ids - exported_ids))

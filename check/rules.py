@@ -6,16 +6,27 @@ from itertools import combinations, pairwise
 from math import inf
 
 from check.admission import REQUEST_KINDS
-from check.history import History
-from check.latency import measure_changes, measure_deliveries, measure_saves
+from check.correction_rules import (
+    check_corrections,
+    check_erasure,
+    is_by_author,
+    is_refusal_promised,
+)
+from check.history import History, Send, is_corrected, list_read_ids
+from check.latency import (
+    FAULT_MARGIN_S,
+    MAX_DELIVERY_S,
+    measure_changes,
+    measure_deliveries,
+    measure_saves,
+)
+from check.network_rules import check_directory, check_enrollment
 from check.population import Device
+from check.quorum_rules import check_binding, check_quorum
 from check.record import Json
 
-MAX_DELIVERY_S = 10.0
 # The documentation gives no limit for saving, so the check uses that for delivery.
 MAX_SAVE_S = MAX_DELIVERY_S
-# A fault takes effect and ends some time within the command that injects or undoes it.
-FAULT_MARGIN_S = 1.0
 MAX_LOOKUP_S = 5.0
 # After a fault, a relay is unreachable or behind until it has reconnected and caught up.
 RELAY_RECOVERY_S = MAX_DELIVERY_S
@@ -53,6 +64,12 @@ def check_coverage(history: History) -> Iterator[str]:
         yield f"the workload made no request to {action}"
     if not any(send.saved_time < inf and send.line["parent"] for send in history.sends.values()):
         yield "no reply was saved"
+    corrections = [it for it in history.sends.values() if it.is_correction and it.saved_time < inf]
+    kinds = {(item.is_retraction, is_by_author(history, item)) for item in corrections}
+    if not kinds >= {(False, True), (True, True), (True, False)}:
+        yield "no edit was saved, or no retraction by an author, or none by an admin"
+    if not history.lines["pending"]:
+        yield "no device listed its pending exclusions"
     if not any(line["entries"] and line["operations"] for line in history.lines["recovery"]):
         yield "no store was read after a crash"
     admissions = [line for line in history.lines["admission"] if is_lookup_promised(history, line)]
@@ -68,7 +85,7 @@ def check_responses(history: History) -> Iterator[str]:
     for key, send in history.sends.items():
         sender = history.devices[send.line["device"]]
         endings = history.list_changes("remove", sender) + history.list_changes("revoke", sender)
-        if send.has_failed and not endings:
+        if send.has_failed and not endings and not is_refusal_promised(history, send):
             yield f"send {key} failed, but {sender.name} was never removed or revoked"
 
 
@@ -88,12 +105,12 @@ def check_receipts(history: History) -> Iterator[str]:
 
 
 def check_saving(history: History) -> Iterator[str]:
-    for send, wait_s in measure_saves(history):
-        if wait_s > MAX_SAVE_S:
+    for send, (start, end) in measure_saves(history):
+        if end - start > MAX_SAVE_S:
             line = send.line
             yield (
                 f"send {line['key']} of {line['device']} at {line['time']:.1f} "
-                f"stayed unsaved for {wait_s:.1f} s with two relays"
+                f"stayed unsaved for {end - start:.1f} s from {start:.1f} with two relays"
             )
     for change, wait_s in measure_changes(history):
         if wait_s > MAX_SAVE_S:
@@ -112,6 +129,29 @@ def check_refusal(history: History) -> Iterator[str]:
                 yield f"{name} reported no refusal during: {fault['description']}"
 
 
+def attribute_absences(history: History, snapshot: Json) -> Iterator[tuple[Send, str | None]]:
+    """Yield each saved send that `snapshot` lacks, and the reason if a promise gives one."""
+    device = history.devices[snapshot["device"]]
+    present = {history.get_send(it) for g in snapshot["groups"].values() for it in g["messages"]}
+    present |= {
+        history.sends_by_event.get(entry["event_id"])
+        for entry in snapshot["feed"]
+        if (entry["kind"], entry["change"]) == ("correction", "applied")
+    }
+    member_group_ids = list_member_groups(history, device)
+    for send in history.sends.values():
+        if send in present or send.saved_time >= snapshot["time"]:
+            continue
+        if not any(history.is_entitled(device, item) for item in send.event_ids):
+            yield send, "the user is no member under its key"
+        elif not history.is_live(device):
+            yield send, "the device is revoked or was never linked"
+        elif send.line["group_id"] not in member_group_ids:
+            yield send, "the user was removed afterwards"
+        else:
+            yield send, None
+
+
 def check_no_loss(history: History) -> Iterator[str]:
     """The relays alone have every saved message, and in the end every accepted one is saved."""
     for key, send in history.sends.items():
@@ -122,18 +162,11 @@ def check_no_loss(history: History) -> Iterator[str]:
             yield f"send {key} of {send.line['device']} was saved, but no device applied it"
     for snapshot in history.list_snapshots("audit", "settled"):
         device = history.devices[snapshot["device"]]
-        for group_id in list_member_groups(history, device):
-            messages = snapshot["groups"].get(group_id, {}).get("messages", [])
-            texts = {message["text"] for message in messages}
-            for key, send in history.sends.items():
-                if (
-                    send.line["group_id"] == group_id
-                    and send.saved_time < snapshot["time"]
-                    and send.line["text"] not in texts
-                    and any(history.is_entitled(device, item) for item in send.event_ids)
-                ):
-                    yield f"{device.name} lacks saved send {key} in phase {snapshot['phase']}"
-    applied_changes = {change.line["change_id"] for change in history.membership_changes.values()}
+        for send, reason in attribute_absences(history, snapshot):
+            if reason is None:
+                key = send.line["key"]
+                yield f"{device.name} lacks saved send {key} in phase {snapshot['phase']}"
+    applied_changes = {change.line["change_id"] for _, change in history.membership_changes}
     for change_id, change in history.changes.items():
         if "group_id" in change.line and change.end_time < inf and change_id not in applied_changes:
             yield f"change {change_id} returned, but its admin has no membership event for it"
@@ -154,7 +187,7 @@ def check_dependencies_first(history: History) -> Iterator[str]:
                 if message["text"] is not None and message["event_id"] not in applied_ids:
                     yield f"{snapshot['device']} lists {message['event_id']} before applying it"
     for event_id, entry in history.events.items():
-        if entry["kind"] == "message" and len(history.list_keys(event_id)) != 1:
+        if entry["kind"] in ("message", "correction") and len(history.list_keys(event_id)) != 1:
             yield f"message {event_id} lists keys {history.list_keys(event_id)}, expected one"
     for send in history.sends.values():
         for event_id in history.events.keys() & send.event_ids:
@@ -276,13 +309,11 @@ def check_integrity(history: History) -> Iterator[str]:
             yield f"{device.name} shows {message}, which was not sent"
             continue
         author = history.devices[send.line["device"]]
+        # The rule `corrections` checks the text of a corrected message.
+        text = message["text"] if is_corrected(message) else send.line["text"]
         actual = (group_id, message["text"], message["parent"], message["author_user_id"])
-        if actual != (
-            send.line["group_id"],
-            send.line["text"],
-            send.line["parent"],
-            author.user_id,
-        ):
+        expected = (send.line["group_id"], text, send.line["parent"], author.user_id)
+        if actual != expected or send.is_correction:
             yield f"{device.name} shows {message} for {send.line}"
         if message["after_removal"] and author.is_permanent:
             yield f"{device.name} marks {message['event_id']} of member {author.name}"
@@ -292,16 +323,19 @@ def check_removal(history: History) -> Iterator[str]:
     """Only members in a key's past read under it, and a sender's key follows all it applied."""
     for device, _, message in history.list_shown_messages():
         is_linked = device.role != "spare" or history.list_changes("link", device)
-        if not is_linked or not history.is_entitled(device, message["event_id"]):
-            yield f"{device.name} shows {message['event_id']} without being entitled to it"
+        for event_id in list_read_ids(message):
+            if not is_linked or not history.is_entitled(device, event_id):
+                yield f"{device.name} shows {event_id} without being entitled to it"
+    removal_ids = {
+        it for it, change in history.membership_changes if change.line["action"] == "remove"
+    }
     for name, forks in history.streamed_feeds.items():
         for fork_index, feed in enumerate(forks):
             removals: dict[str, set[str]] = defaultdict(set)
             for entry in (entry for entry in feed if entry["change"] == "applied"):
                 event_id, group_id = entry["event_id"], entry["group_id"]
-                change = history.membership_changes.get(event_id)
                 send = history.sends_by_event.get(event_id)
-                if change and change.line["action"] == "remove":
+                if event_id in removal_ids:
                     removals[group_id].add(event_id)
                 # After a rollback, a device receives the messages that it sealed in an older fork.
                 if not send or send.line["device"] != name or (fork_index and send.is_rolled_back):
@@ -314,7 +348,7 @@ def check_revocation(history: History) -> Iterator[str]:
     """A revoked device reads nothing under a key that its revoker used after revoking it."""
     shown_ids: dict[str, set[str]] = defaultdict(set)
     for device, _, message in history.list_shown_messages():
-        shown_ids[device.name].add(message["event_id"])
+        shown_ids[device.name].update(list_read_ids(message))
     for change in history.changes.values():
         if change.line["action"] != "revoke":
             continue
@@ -401,6 +435,12 @@ RULES: dict[str, Callable[[History], Iterator[str]]] = {
     "integrity": check_integrity,
     "removal": check_removal,
     "revocation": check_revocation,
+    "binding": check_binding,
+    "quorum": check_quorum,
+    "corrections": check_corrections,
+    "erasure": check_erasure,
+    "enrollment": check_enrollment,
+    "directory": check_directory,
     "admission": check_admission,
     "rotation": check_rotation,
     "ten-seconds": check_ten_seconds,

@@ -84,6 +84,7 @@ def build_snapshot(device: str, phase: str) -> Json:
     }
     return {
         "phase": phase,
+        "first_sequence": len(feed),
         "groups": {GROUP_ID: group},
         "status": {**status, "applied": applied_count, "opaque": len(feed) - applied_count},
         "feed": feed,
@@ -107,6 +108,7 @@ def build_record() -> list[Json]:
             change |= {"group_id": GROUP_ID} if author == "admin" else {}
             append("change", time, author, sequence=sequence - 1, **change)
             append("changed", time + 1, author, sequence=sequence, change_id=event_id)
+            append("pending", time + 2, author, start=time + 2, target_ids=[])
         if event_id in MESSAGES:
             sender, readers = MESSAGES[event_id]
             text, parent = get_text(event_id), build_message(event_id)["parent"]

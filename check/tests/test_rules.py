@@ -1,10 +1,7 @@
 """Each test corrupts a clean record in one way, and expects the rule to report it."""
 
-import unittest
 from unittest.mock import patch
 
-from check.history import History
-from check.record import Json
 from check.rules import RULES
 from check.tests.example_record import (
     GROUP_ID,
@@ -13,49 +10,23 @@ from check.tests.example_record import (
     build_message,
     build_record,
 )
+from check.tests.record_test import RecordTest
 
 
-class RuleTest(unittest.TestCase):
+class RuleTest(RecordTest):
+    population = POPULATION
+
     def setUp(self) -> None:
         self.lines = build_record()
-
-    def list_violations(self, rule: str) -> list[str]:
-        lines = sorted(self.lines, key=lambda line: line["time"])
-        return list(RULES[rule](History(POPULATION, lines)))
-
-    def assert_violation(self, rule: str, expected_text: str) -> None:
-        self.assertIn(expected_text, "\n".join(self.list_violations(rule)))
-
-    def find_line(self, line_type: str, **fields: object) -> Json:
-        """Return the first line with `fields`, which may also be those of its entry or message."""
-        for line in self.lines:
-            flattened = {**line.get("entry", {}), **line.get("message", {}), **line}
-            if line["type"] == line_type and fields.items() <= flattened.items():
-                return line
-        raise LookupError(f"no {line_type} line has {fields}")
-
-    def find_group(self, device: str) -> Json:
-        group: Json = self.find_line("snapshot", device=device)["groups"][GROUP_ID]
-        return group
-
-    def append_line(self, line_type: str, time: float, **fields: object) -> None:
-        self.lines.append({"type": line_type, "time": time, **fields})
-
-    def show_message(self, device: str, event_id: str) -> None:
-        message = build_message(event_id)
-        self.append_line("shown", 900, device=device, group_id=GROUP_ID, message=message)
-
-    def append_partition(self, start: float, end: float, *sides: tuple[list[int], int]) -> None:
-        side_fields = [{"hosts": hosts, "relay_count": count} for hosts, count in sides]
-        self.append_line("fault", start, end=end, description="partition", sides=side_fields)
 
     def delay_first_message(self, device: str, apply_time: float) -> None:
         """The admin, on host 0, sends it at time 150. It is saved at time 151."""
         self.find_line("feed", device=device, event_id="first")["time"] = apply_time
 
     def test_clean_record_satisfies_every_rule(self) -> None:
+        """Only the extended record has the corrections that `coverage` requires."""
         for rule in RULES:
-            self.assertEqual(self.list_violations(rule), [], rule)
+            self.assertEqual(len(self.list_violations(rule)), rule == "coverage", rule)
 
     def test_empty_record(self) -> None:
         self.lines.clear()

@@ -1,0 +1,117 @@
+"""The promises about edits and retractions."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+
+from check.history import History, Send
+from check.record import Json
+
+
+def is_by_author(history: History, correction: Send) -> bool:
+    target = history.get_target(correction)
+    user_id = history.get_sender(correction).user_id
+    return target is not None and history.get_sender(target).user_id == user_id
+
+
+def is_permitted(history: History, correction: Send) -> bool:
+    """The author can edit and retract a message, and an admin can retract it."""
+    group = history.get_group(correction.line["group_id"])
+    is_by_admin = correction.line["device"] == group.admin
+    return is_by_author(history, correction) or (correction.is_retraction and is_by_admin)
+
+
+def list_retractions(history: History, event_id: str | None) -> list[Send]:
+    """Return the permitted requests to retract the message `event_id`."""
+    corrections = history.list_corrections(event_id)
+    return [item for item in corrections if item.is_retraction and is_permitted(history, item)]
+
+
+def is_refusal_promised(history: History, send: Send) -> bool:
+    """A retracted message takes no correction, and one that its author has retracted no reply."""
+    if send.is_correction and not is_permitted(history, send):
+        return True
+    retractions = list_retractions(history, send.line.get("target") or send.line["parent"])
+    return any(
+        item is not send
+        and item.line["time"] < send.failure_time
+        and (send.is_correction or is_by_author(history, item))
+        for item in retractions
+    )
+
+
+def rank_version(correction: Send) -> float:
+    """A retraction outranks every edit. One device makes all edits of a message, in time order."""
+    return inf if correction.is_retraction else correction.line["time"]
+
+
+def check_version(history: History, message: Json, applied: list[Send]) -> Iterator[str]:
+    """`applied` has the corrections of `message` that were in the feed before it was read."""
+    rank, event_id = -inf, message["event_id"]
+    if retraction := message.get("retraction"):
+        rank = inf
+        user_ids = [history.get_sender(it).user_id for it in list_retractions(history, event_id)]
+        if retraction["user_id"] not in user_ids:
+            yield f"{event_id} as retracted by {retraction['user_id']}, who has not or may not"
+        if message["text"] is not None:
+            yield f"the text of the retracted message {event_id}"
+    elif message.get("edit"):
+        edit = history.get_text_source(message)
+        if edit is None or edit not in history.list_corrections(event_id):
+            yield f"{event_id} with the text {message['text']!r}, which is no edit of it"
+            return
+        rank = rank_version(edit)
+        if edit.line["text"] != message["text"] or not is_by_author(history, edit):
+            yield f"{message} for {edit.line}"
+    for correction in applied:
+        # Another sender's correction does not count if it is marked `after_removal`.
+        if history.get_sender(correction).is_permanent and rank_version(correction) > rank:
+            yield f"{event_id} without the applied correction {correction.line['key']}"
+
+
+def check_corrections(history: History) -> Iterator[str]:
+    """A message shows its last applied correction, and only permitted ones are accepted."""
+    for key, send in history.sends.items():
+        if send.is_correction and send.operation_ids and not is_permitted(history, send):
+            yield f"{send.line['device']} accepted correction {key} of another user's message"
+    for name, lines in history.lines_by_device.items():
+        # The key of a message's send -> the feed sequence and send of each applied correction.
+        applied: dict[str, list[tuple[int, Send]]] = defaultdict(list)
+        for line in lines:
+            reads: list[tuple[Json, float]] = []
+            match line["type"]:
+                case "feed":
+                    index_correction(history, line["entry"], applied)
+                case "rollback":
+                    for pairs in applied.values():
+                        pairs[:] = [pair for pair in pairs if pair[0] <= line["sequence"]]
+                case "shown":
+                    reads = [(line["message"], line.get("sequence", inf))]
+                case "snapshot":
+                    groups = line["groups"].values()
+                    reads = [(it, line["first_sequence"]) for g in groups for it in g["messages"]]
+            for message, sequence in reads:
+                original = history.get_send(message)
+                pairs = applied.get(original.line["key"], []) if original else []
+                earlier = [correction for position, correction in pairs if position <= sequence]
+                for violation in check_version(history, message, earlier):
+                    yield f"{name} at {line['time']:.1f} shows {violation}"
+
+
+def index_correction(
+    history: History, entry: Json, applied: dict[str, list[tuple[int, Send]]]
+) -> None:
+    if (entry["kind"], entry["change"]) == ("correction", "applied"):
+        correction = history.sends_by_event.get(entry["event_id"])
+        if correction and (target := history.get_target(correction)):
+            applied[target.line["key"]].append((entry["sequence"], correction))
+
+
+def check_erasure(history: History) -> Iterator[str]:
+    """Only its author's retraction erases a message and its edits, which an export then omits."""
+    for line in history.lines["export"]:
+        for event_id in line["omitted_ids"]:
+            target_id = history.events[event_id].get("target_event_id") or event_id
+            retractions = list_retractions(history, target_id)
+            if not any(is_by_author(history, item) for item in retractions):
+                yield f"{line['device']} omits {event_id}, which its author has not retracted"
