@@ -8,6 +8,9 @@ from math import inf
 from check.history import Change, History
 from check.latency import FAULT_MARGIN_S, MAX_DELIVERY_S, Reachability, find_longest_gap
 
+# docs/relays.md: a starting replica without a read quorum of the others recovers after this time.
+RECOVERY_TIMEOUT_S = 10
+
 
 @dataclass(frozen=True)
 class Exclusion:
@@ -35,11 +38,17 @@ def list_exclusions(history: History) -> Iterator[Exclusion]:
 def measure_exclusions(history: History) -> Iterator[tuple[Change, tuple[float, float]]]:
     """Yield each exclusion, and the longest interval in which it was pending beside a quorum."""
     reachability = Reachability(history)
+    # Beside a lost zone, every quorum of an added relay's partitions needs that relay.
+    publish_times = [line["time"] for line in history.lines["publish"] if line["is_outage"]]
+    recoveries = [(time, time + RECOVERY_TIMEOUT_S) for time in publish_times]
     for exclusion in list_exclusions(history):
         device = history.devices[exclusion.change.line["device"]]
         excused = reachability.list_outages(device) + reachability.list_quorum_outages(device)
         end = min(exclusion.binding_time, history.end_time)
-        yield exclusion.change, find_longest_gap(exclusion.change.end_time, end, excused)
+        yield (
+            exclusion.change,
+            find_longest_gap(exclusion.change.end_time, end, excused + recoveries),
+        )
 
 
 def check_quorum(history: History) -> Iterator[str]:

@@ -139,6 +139,13 @@ class ExtendedRuleTest(RecordTest):
         self.find_line("fault", description="partition")["sides"][0]["lacks_quorum"] = True
         self.assertEqual(self.list_violations("quorum"), [])
 
+    def test_added_relay_has_ten_seconds_to_recover_in_an_outage(self) -> None:
+        self.delay_binding(380)
+        self.find_line("publish")["time"] = 351
+        self.assert_violation("quorum", "stayed pending for 19.0 s")
+        self.find_line("publish")["is_outage"] = False
+        self.assert_violation("quorum", "stayed pending for 29.0 s")
+
     def test_removal_is_binding_without_a_quorum(self) -> None:
         self.append_partition(340, 375, ([0], 1), ([1], 8))
         self.assert_violation("quorum", "binding without a quorum")
