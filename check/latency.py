@@ -14,6 +14,8 @@ Interval = tuple[float, float]
 MAX_DELIVERY_S = 10.0
 # A fault takes effect and ends some time within the command that injects or undoes it.
 FAULT_MARGIN_S = 1.0
+# docs/relays.md: a starting replica without a read quorum of the others recovers after this time.
+RECOVERY_TIMEOUT_S = 10
 
 
 @dataclass(frozen=True, order=True)
@@ -62,6 +64,10 @@ class Reachability:
                 outages[-1] = (outages[-1][0], line["time"])
             elif line["type"] == "down" and not is_down:
                 outages.append((line["time"], inf))
+        # Beside a lost zone, every quorum of an added relay's partitions needs that relay.
+        times = [line["time"] for line in history.lines["publish"] if line["is_outage"]]
+        self._recoveries = [(time, time + RECOVERY_TIMEOUT_S) for time in times]
+        self._holding_ids = {it.group_id for it in history.population.groups if it.holds_drafts}
         self._stops = {name: list(outages) for name, outages in self._outages.items()}
         self._quorum_outages: dict[int, list[Interval]] = defaultdict(list)
         for fault in history.lines["fault"]:
@@ -88,6 +94,14 @@ class Reachability:
 
     def list_quorum_outages(self, device: Device) -> list[Interval]:
         return self._quorum_outages[device.host]
+
+    def list_quorum_excuses(self, device: Device) -> list[Interval]:
+        """Return when `device` lacked a quorum for all topics or for some."""
+        return self.list_quorum_outages(device) + self._recoveries
+
+    def list_holds(self, device: Device, group_id: str) -> list[Interval]:
+        """Return when the group's setting keeps the drafts and additions of `device` queued."""
+        return self.list_quorum_excuses(device) if group_id in self._holding_ids else []
 
     def list_partitions(self, source: Device, recipient: Device) -> list[Interval]:
         return self._partitions[source.host, recipient.host]
@@ -183,7 +197,8 @@ def measure_deliveries(history: History) -> Iterator[Delivery]:
                 continue
             sender = history.devices[send.line["device"]]
             # Once the message is saved, its delivery does not depend on the sender.
-            excused = truncate_intervals(reachability.list_outages(sender), send.saved_time)
+            holds = reachability.list_holds(sender, send.line["group_id"])
+            excused = truncate_intervals(reachability.list_outages(sender) + holds, send.saved_time)
             excused += recipient_excuses + reachability.list_partitions(sender, recipient)
             past = history.get_key_past(event_ids[0])
             excused += [
@@ -212,6 +227,7 @@ def measure_saves(history: History) -> Iterator[tuple[Send, Interval]]:
             # A reply also needs its thread, which only relays on another side may store.
             excused = reachability.list_relay_outages(sender, inf if send.line["parent"] else 1)
             excused += reachability.list_outages(sender)
+            excused += reachability.list_holds(sender, send.line["group_id"])
             yield send, find_longest_gap(send.line["time"], send.saved_time, excused)
 
 
@@ -224,6 +240,8 @@ def measure_changes(history: History) -> Iterator[tuple[Change, float]]:
             continue
         admin = history.devices[change.line["device"]]
         excused = reachability.list_relay_outages(admin, 1) + reachability.list_outages(admin)
+        if change.line["action"] == "add":
+            excused += reachability.list_holds(admin, change.line["group_id"])
         seal_time = applications[admin.name, event_id][0].time
         start, end = find_longest_gap(change.line["time"], seal_time, excused)
         yield change, end - start

@@ -4,7 +4,7 @@ import json
 import random
 import shutil
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Literal
 
@@ -57,6 +57,7 @@ class Group:
     group_id: str
     admin: str
     initial_user_ids: list[str]
+    holds_drafts: bool = False
 
 
 @dataclass(frozen=True)
@@ -159,6 +160,15 @@ def create_population(
         population.groups.append(Group(group["group_id"], admin.name, user_ids))
     save_population(directory, population)
     return population
+
+
+def hold_last_group(binary: Path, directory: Path) -> None:
+    """Make the last group keep its drafts queued while relays cannot confirm its members."""
+    population = load_population(directory)
+    group = population.groups[-1] = replace(population.groups[-1], holds_drafts=True)
+    arguments = ["--data-dir", directory / group.admin, group.group_id, "hold"]
+    run_command(binary, "group", "set-unsynced-sealing", *arguments)
+    save_population(directory, population)
 
 
 def add_applicants(binary: Path, directory: Path, host_count: int) -> None:

@@ -8,9 +8,6 @@ from math import inf
 from check.history import Change, History
 from check.latency import FAULT_MARGIN_S, MAX_DELIVERY_S, Reachability, find_longest_gap
 
-# docs/relays.md: a starting replica without a read quorum of the others recovers after this time.
-RECOVERY_TIMEOUT_S = 10
-
 
 @dataclass(frozen=True)
 class Exclusion:
@@ -38,16 +35,13 @@ def list_exclusions(history: History) -> Iterator[Exclusion]:
 def measure_exclusions(history: History) -> Iterator[tuple[Change, tuple[float, float]]]:
     """Yield each exclusion, and the longest interval in which it was pending beside a quorum."""
     reachability = Reachability(history)
-    # Beside a lost zone, every quorum of an added relay's partitions needs that relay.
-    publish_times = [line["time"] for line in history.lines["publish"] if line["is_outage"]]
-    recoveries = [(time, time + RECOVERY_TIMEOUT_S) for time in publish_times]
     for exclusion in list_exclusions(history):
         device = history.devices[exclusion.change.line["device"]]
-        excused = reachability.list_outages(device) + reachability.list_quorum_outages(device)
+        excused = reachability.list_outages(device) + reachability.list_quorum_excuses(device)
         end = min(exclusion.binding_time, history.end_time)
         yield (
             exclusion.change,
-            find_longest_gap(exclusion.change.end_time, end, excused + recoveries),
+            find_longest_gap(exclusion.change.end_time, end, excused),
         )
 
 
@@ -110,3 +104,41 @@ def check_binding(history: History) -> Iterator[str]:
                     f"{send['device']} at {send['time']:.1f} sealed {event_id} for "
                     f"{change['target']}, whose exclusion was binding at {binding_time:.1f}"
                 )
+
+
+def check_hold(history: History) -> Iterator[str]:
+    """A group that holds its drafts seals none without a sync, and so none without a quorum."""
+    reachability = Reachability(history)
+    for line in history.lines["operation"]:
+        send = history.sends_by_operation[line["operation_id"]].line
+        if not line["event_id"] or not history.get_group(send["group_id"]).holds_drafts:
+            continue
+        if line.get("sealed_unsynced"):
+            yield f"{line['device']} sealed {line['event_id']} unsynced in a group that holds"
+        for start, end in reachability.list_quorum_outages(history.devices[line["device"]]):
+            # Evidence from before the outage stays valid for less than the ten seconds.
+            if start + MAX_DELIVERY_S < send["time"] <= line["time"] < end - FAULT_MARGIN_S:
+                yield f"{line['device']} sealed {line['event_id']} without a quorum"
+
+
+def check_marks(history: History) -> Iterator[str]:
+    """A message that was saved before its author's exclusion was requested ends unmarked."""
+    marked_ids = {
+        message["event_id"]
+        for snapshot in history.list_snapshots("settled")
+        for group in snapshot["groups"].values()
+        for message in group["messages"]
+        if message["after_removal"]
+    }
+    for event_id in sorted(marked_ids & history.sends_by_event.keys()):
+        send = history.sends_by_event[event_id]
+        author, past = history.get_sender(send), history.get_key_past(event_id)
+        endings = history.list_changes("revoke", author) + [
+            change
+            for item, change in history.membership_changes
+            if change in history.list_changes("remove", author)
+            and change.line["group_id"] == send.line["group_id"]
+            and item not in past
+        ]
+        if send.saved_time < min((change.line["time"] for change in endings), default=inf):
+            yield f"{event_id} of {author.name} is marked, but was saved at {send.saved_time:.1f}"

@@ -22,7 +22,7 @@ from check.latency import (
 )
 from check.network_rules import check_directory, check_enrollment
 from check.population import Device
-from check.quorum_rules import check_binding, check_quorum
+from check.quorum_rules import check_binding, check_hold, check_marks, check_quorum
 from check.record import Json
 
 # The documentation gives no limit for saving, so the check uses that for delivery.
@@ -437,6 +437,8 @@ RULES: dict[str, Callable[[History], Iterator[str]]] = {
     "revocation": check_revocation,
     "binding": check_binding,
     "quorum": check_quorum,
+    "hold": check_hold,
+    "marks": check_marks,
     "corrections": check_corrections,
     "erasure": check_erasure,
     "enrollment": check_enrollment,

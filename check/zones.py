@@ -13,7 +13,7 @@ from check.firewall import drop_connections, enter_network_namespace
 from check.host import Host
 from check.local import LINK_INTERVAL_S
 from check.network import FIRST_PORT, ZONES, Network
-from check.population import add_applicants, create_population
+from check.population import add_applicants, create_population, hold_last_group
 from check.record import Json, RecordWriter
 from check.relays import RELAY_PAUSE_S, RelayFaultInjector, pause_relays
 from check.report import verify_records
@@ -244,6 +244,7 @@ def run_with_zones(
             seed,
             network.issue_credential,
         )
+        hold_last_group(binary, device_directory)
         add_applicants(binary, device_directory, len(ZONES))
         host_types: list[type[Host]] = [Host] * len(ZONES)
         if app_directory is not None:

@@ -1,5 +1,7 @@
 """Each test corrupts the extended record in one way, and expects the rule to report it."""
 
+from dataclasses import replace
+
 from check.history import History
 from check.record import Json
 from check.rules import RULES, attribute_absences
@@ -30,6 +32,10 @@ class ExtendedRuleTest(RecordTest):
     def delay_binding(self, time: float) -> None:
         self.find_line("pending", time=352)["target_ids"] = ["guest"]
         self.append_line("pending", time, device="admin", start=time, target_ids=[])
+
+    def hold_drafts(self) -> None:
+        groups = [replace(group, holds_drafts=True) for group in self.population.groups]
+        self.population = replace(self.population, groups=groups)
 
     def test_clean_record_satisfies_every_rule(self) -> None:
         for rule in RULES:
@@ -149,6 +155,30 @@ class ExtendedRuleTest(RecordTest):
     def test_removal_is_binding_without_a_quorum(self) -> None:
         self.append_partition(340, 375, ([0], 1), ([1], 8))
         self.assert_violation("quorum", "binding without a quorum")
+
+    def test_holding_group_seals_without_a_sync(self) -> None:
+        self.find_line("operation", event_id="third")["sealed_unsynced"] = True
+        self.append_partition(130, 170, ([0], 1), ([1], 8))
+        self.assertEqual(self.list_violations("hold"), [])
+        self.hold_drafts()
+        self.assert_violation("hold", "sealed third unsynced")
+        self.assert_violation("hold", "sealed first without a quorum")
+
+    def test_hold_excuses_a_draft_only_while_there_is_no_quorum(self) -> None:
+        self.append_partition(140, 170, ([0], 4), ([1], 8))
+        self.find_line("operation", event_id="first")["time"] = 171
+        self.find_line("feed", device="admin", event_id="first")["time"] = 171
+        self.hold_drafts()
+        self.assert_violation("saving", "unsaved for 21.0 s")
+        self.assert_violation("ten-seconds", "admin waited 21.0 s")
+        self.find_line("fault", description="partition")["sides"][0]["lacks_quorum"] = True
+        self.assertEqual(self.list_violations("saving") + self.list_violations("ten-seconds"), [])
+
+    def test_saved_message_of_a_removed_member_is_marked(self) -> None:
+        self.find_group("linker")["messages"][1]["after_removal"] = True
+        self.assert_violation("marks", "reply of guest is marked")
+        self.find_line("operation", event_id="reply")["time"] = 351
+        self.assertEqual(self.list_violations("marks"), [])
 
     def test_link_exceeds_its_limit(self) -> None:
         entry = self.find_line("feed", device="admin", event_id="enroll")["entry"]
