@@ -28,16 +28,11 @@ def list_retractions(history: History, event_id: str | None) -> list[Send]:
 
 
 def is_refusal_promised(history: History, send: Send) -> bool:
-    """A retracted message takes no correction, and one that its author has retracted no reply."""
+    """A retracted message takes no correction, and no reply once it is erased."""
     if send.is_correction and not is_permitted(history, send):
         return True
     retractions = list_retractions(history, send.line.get("target") or send.line["parent"])
-    return any(
-        item is not send
-        and item.line["time"] < send.failure_time
-        and (send.is_correction or is_by_author(history, item))
-        for item in retractions
-    )
+    return any(it is not send and it.line["time"] < send.failure_time for it in retractions)
 
 
 def rank_version(correction: Send) -> float:
@@ -48,6 +43,11 @@ def rank_version(correction: Send) -> float:
 def check_version(history: History, message: Json, applied: list[Send]) -> Iterator[str]:
     """`applied` has the corrections of `message` that were in the feed before it was read."""
     rank, event_id = -inf, message["event_id"]
+    if message.get("is_content_missing"):
+        # Only an exclusion of the retractor can undo a retraction after the erasure.
+        if all(history.get_sender(it).is_permanent for it in list_retractions(history, event_id)):
+            yield f"{event_id} without its content, although no retraction of it was undone"
+        return
     if retraction := message.get("retraction"):
         rank = inf
         user_ids = [history.get_sender(it).user_id for it in list_retractions(history, event_id)]
@@ -108,10 +108,18 @@ def index_correction(
 
 
 def check_erasure(history: History) -> Iterator[str]:
-    """Only its author's retraction erases a message and its edits, which an export then omits."""
+    """A retraction erases its message unless that has a reply, and nothing else is erased."""
+    parents = {history.sends_by_event.get(send.line["parent"]) for send in history.sends.values()}
+    snapshots = {line["device"]: line for line in history.list_snapshots("settled")}
     for line in history.lines["export"]:
-        for event_id in line["omitted_ids"]:
+        name, omitted_ids = line["device"], set(line["omitted_ids"])
+        for event_id in omitted_ids:
             target_id = history.events[event_id].get("target_event_id") or event_id
-            retractions = list_retractions(history, target_id)
-            if not any(is_by_author(history, item) for item in retractions):
-                yield f"{line['device']} omits {event_id}, which its author has not retracted"
+            if not list_retractions(history, target_id):
+                yield f"{name} omits {event_id}, which nobody has retracted"
+        # An excluded device gets no evidence from relays, and so erases nothing further.
+        for group_id in history.list_member_groups(history.devices[name]):
+            for message in snapshots[name]["groups"].get(group_id, {}).get("messages", []):
+                is_kept = "retraction" in message and message["event_id"] not in omitted_ids
+                if is_kept and history.get_send(message) not in parents:
+                    yield f"{name} still exports the retracted message {message['event_id']}"

@@ -14,7 +14,7 @@ REQUEST_ACTIONS = {"grant": "add", "remove": "remove"}
 
 
 def is_corrected(message: Json) -> bool:
-    return "edit" in message or "retraction" in message
+    return any(name in message for name in ("edit", "retraction", "is_content_missing"))
 
 
 def list_read_ids(message: Json) -> list[str]:
@@ -237,6 +237,11 @@ class History:
         """Return whether `device` certainly belongs to its user at the end of the run."""
         is_linked = any(change.end_time < inf for change in self.list_changes("link", device))
         return device.role != "spare" or (is_linked and not self.list_changes("revoke", device))
+
+    def list_member_groups(self, device: Device) -> list[str]:
+        """Return the IDs of the groups to which `device` belongs at the end."""
+        group_ids = [group.group_id for group in self.population.groups if self.is_live(device)]
+        return [item for item in group_ids if device.user_id in self.compute_members(item)]
 
     def list_snapshots(self, *phases: str) -> list[Json]:
         return [line for line in self.lines["snapshot"] if line["phase"] in phases]

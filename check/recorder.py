@@ -39,6 +39,8 @@ def select_message_fields(message: Json) -> Json:
     for name in ("edit", "retraction"):
         if correction := message.get(name):
             fields[name] = {key: correction[key] for key in ("event_id", "user_id")}
+    if message.get("is_content_missing"):
+        fields["is_content_missing"] = True
     return fields
 
 

@@ -67,6 +67,8 @@ def print_summary(history: History) -> None:
     unsynced = {it["event_id"] for it in history.lines["operation"] if it.get("sealed_unsynced")}
     erased = {item for line in history.lines["export"] for item in line["omitted_ids"]}
     print(f"sealed unsynced: {len(unsynced)}, erased on some device: {len(erased)}")
+    missing = [it for it in history.lines["shown"] if it["message"].get("is_content_missing")]
+    print(f"reads of an erased message whose retraction was undone: {len(missing)}")
     print("changes:", dict(Counter(change.line["action"] for change in history.changes.values())))
     print("events:", dict(Counter(entry["kind"] for entry in history.events.values())))
     print("feed entries:", dict(Counter(line["entry"]["change"] for line in history.lines["feed"])))

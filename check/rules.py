@@ -21,7 +21,6 @@ from check.latency import (
     measure_saves,
 )
 from check.network_rules import check_directory, check_enrollment
-from check.population import Device
 from check.quorum_rules import check_binding, check_hold, check_marks, check_quorum
 from check.record import Json
 
@@ -33,12 +32,6 @@ RELAY_RECOVERY_S = MAX_DELIVERY_S
 MAX_MESSAGES_PER_KEY = 500
 EVENT_STATES = ("applied", "opaque", "held", "rejected", "expired")
 LATER_OPERATION_STATES = {"queued": ("sealed", "saved", "failed"), "sealed": ("saved",)}
-
-
-def list_member_groups(history: History, device: Device) -> list[str]:
-    """Return the IDs of the groups to which `device` belongs at the end."""
-    group_ids = [group.group_id for group in history.population.groups if history.is_live(device)]
-    return [item for item in group_ids if device.user_id in history.compute_members(item)]
 
 
 def is_lookup_promised(history: History, admission: Json) -> bool:
@@ -132,13 +125,14 @@ def check_refusal(history: History) -> Iterator[str]:
 def attribute_absences(history: History, snapshot: Json) -> Iterator[tuple[Send, str | None]]:
     """Yield each saved send that `snapshot` lacks, and the reason if a promise gives one."""
     device = history.devices[snapshot["device"]]
-    present = {history.get_send(it) for g in snapshot["groups"].values() for it in g["messages"]}
+    messages = [message for group in snapshot["groups"].values() for message in group["messages"]]
+    present = {history.get_send(it) for it in messages if not it.get("is_content_missing")}
     present |= {
         history.sends_by_event.get(entry["event_id"])
         for entry in snapshot["feed"]
         if (entry["kind"], entry["change"]) == ("correction", "applied")
     }
-    member_group_ids = list_member_groups(history, device)
+    member_group_ids = history.list_member_groups(device)
     for send in history.sends.values():
         if send in present or send.saved_time >= snapshot["time"]:
             continue
@@ -407,7 +401,7 @@ def check_convergence(history: History) -> Iterator[str]:
         views: dict[str, dict[str, Json]] = {}
         for snapshot in history.list_snapshots("settled"):
             name = snapshot["device"]
-            if group.group_id in list_member_groups(history, history.devices[name]):
+            if group.group_id in history.list_member_groups(history.devices[name]):
                 view = snapshot["groups"].get(group.group_id, {"members": {}, "messages": []})
                 views[name] = {message["event_id"]: message for message in view["messages"]}
                 if view["members"] != roles:

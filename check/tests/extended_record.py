@@ -97,7 +97,7 @@ def build_record() -> list[Json]:
             snapshot["groups"][GROUP_ID]["members"]["joiner"] = "member"
             snapshot["groups"][GROUP_ID]["messages"].append(dict(GREETING))
 
-    append("export", END_TIME, device="linker", omitted_ids=["first"])
+    append("export", END_TIME, device="linker", omitted_ids=["reply"])
     append("publish", 850, is_outage=True, exit_code=6)
     status = {"is_ready": True, "directory_version": 2, "under_replicated_partition_count": 0}
     append("readiness", 860, start=855, directory_version=2, exit_code=0, statuses=[status])

@@ -101,8 +101,8 @@ class ExtendedRuleTest(RecordTest):
         self.find_group("witness")["messages"].pop(0)
         self.assert_violation("no-loss", "witness lacks saved send first")
 
-    def test_only_a_retraction_by_the_author_excuses_a_refused_reply(self) -> None:
-        for parent, time, count in (("first", 900, 0), ("first", 700, 1), ("reply", 900, 1)):
+    def test_only_an_earlier_retraction_excuses_a_refused_reply(self) -> None:
+        for parent, time, count in (("first", 900, 0), ("first", 700, 1), ("third", 900, 1)):
             self.setUp()
             self.refuse_send("linker", time, parent=parent)
             self.assertEqual(len(self.list_violations("responses")), count, (parent, time))
@@ -113,10 +113,20 @@ class ExtendedRuleTest(RecordTest):
             self.refuse_send(device, 900, target=target)
             self.assertEqual(len(self.list_violations("responses")), count, device)
 
-    def test_erasure_without_a_retraction_by_the_author(self) -> None:
-        for event_id in ("reply", "last", "edit"):
+    def test_erasure_without_a_retraction(self) -> None:
+        for event_id in ("third", "last", "edit"):
             self.find_line("export")["omitted_ids"] = [event_id]
             self.assert_violation("erasure", f"omits {event_id}")
+
+    def test_retracted_message_without_a_reply_is_not_erased(self) -> None:
+        self.find_line("export")["omitted_ids"] = []
+        expected = ["linker still exports the retracted message reply"]
+        self.assertEqual(self.list_violations("erasure"), expected)
+
+    def test_content_is_missing(self) -> None:
+        self.find_group("witness")["messages"][2].update(text=None, is_content_missing=True)
+        self.assert_violation("corrections", "third without its content")
+        self.assert_violation("no-loss", "witness lacks saved send third")
 
     def test_message_misses_a_binding_removal(self) -> None:
         self.keep_old_key()
