@@ -134,6 +134,11 @@ class History:
                 send.event_ids.add(line["event_id"])
             if line["state"] == "saved":
                 send.saved_time = min(send.saved_time, line["time"])
+        for line in self.lines["backlog"]:
+            for operation_id in line["saved_ids"]:
+                # An operation that has vanished is not listed either, and is never seen as saved.
+                if (send := self.sends_by_operation[operation_id]).saved_time < inf:
+                    send.saved_time = min(send.saved_time, line["time"])
         for line in self.lines["rollback"]:
             for send in self.sends.values():
                 if send.line["device"] == line["device"] and send.line["time"] < line["time"]:

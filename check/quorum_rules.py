@@ -109,13 +109,16 @@ def check_binding(history: History) -> Iterator[str]:
 def check_hold(history: History) -> Iterator[str]:
     """A group that holds its drafts seals none without a sync, and so none without a quorum."""
     reachability = Reachability(history)
+    # Full relays still form a read quorum.
+    full_intervals = {(it["time"], it["end"]) for it in history.lines["fault"] if it.get("is_full")}
     for line in history.lines["operation"]:
         send = history.sends_by_operation[line["operation_id"]].line
         if not line["event_id"] or not history.get_group(send["group_id"]).holds_drafts:
             continue
         if line.get("sealed_unsynced"):
             yield f"{line['device']} sealed {line['event_id']} unsynced in a group that holds"
-        for start, end in reachability.list_quorum_outages(history.devices[line["device"]]):
+        outages = reachability.list_quorum_outages(history.devices[line["device"]])
+        for start, end in set(outages) - full_intervals:
             # Evidence from before the outage stays valid for less than the ten seconds.
             if start + MAX_DELIVERY_S < send["time"] <= line["time"] < end - FAULT_MARGIN_S:
                 yield f"{line['device']} sealed {line['event_id']} without a quorum"

@@ -28,6 +28,7 @@ from check.record import Json, RecordWriter
 POLL_INTERVAL_S = 0.1
 PROGRESS_INTERVAL_S = 0.5
 MAX_POLLED_OPERATIONS = 30
+MIN_BACKLOG_LENGTH = 10
 RECOVERY_OPERATION_COUNT = 60
 RECOVERY_ENTRY_COUNT = 300
 RECENT_OWN_MESSAGE_COUNT = 30
@@ -216,6 +217,7 @@ class DeviceRecorder:
         self.start_loop(self._record_progress, PROGRESS_INTERVAL_S)
         self.start_loop(self._record_messages, POLL_INTERVAL_S)
         self.start_loop(self._record_operations, POLL_INTERVAL_S)
+        self.start_loop(self._record_saved_backlog, PROGRESS_INTERVAL_S)
 
     def stop_recording(self) -> None:
         self.stopped.set()
@@ -280,6 +282,15 @@ class DeviceRecorder:
                 self.record_operation("operation", operation_id, **operation)
             if operation["state"] not in ("saved", "failed"):
                 self.open_operations[operation_id] = operation["state"]
+
+    def _record_saved_backlog(self) -> None:
+        """Bound the times of the saves that `_record_operations` has not reached yet."""
+        operation_ids = set(self.open_operations)
+        if len(operation_ids) >= MIN_BACKLOG_LENGTH:
+            for group in self.client.get_json("/v1/groups")["groups"]:
+                unsaved = self.client.get_json(f"/v1/groups/{group['group_id']}/operations")
+                operation_ids -= {operation["operation_id"] for operation in unsaved["operations"]}
+            self.record("backlog", saved_ids=sorted(operation_ids))
 
     def record_snapshot(self, phase: str) -> None:
         first_sequence = self.sequence

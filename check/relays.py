@@ -34,6 +34,14 @@ class Relay:
         self.process.wait()
 
 
+def kill_relays(relays: list[Relay]) -> None:
+    """Signal all before waiting for any, because an exit can take a tenth of a second."""
+    for relay in relays:
+        relay.process.kill()
+    for relay in relays:
+        relay.process.wait()
+
+
 @contextmanager
 def pause_relays(relays: list[Relay]) -> Iterator[None]:
     for relay in relays:
@@ -67,8 +75,7 @@ class RelayFaultInjector:
     def kill_all_relays(self) -> None:
         fields = {"faulty_relay_count": len(self._relays)}
         with record_fault(self._writer, "kill all relays", 0, self._hosts, **fields):
-            for relay in self._relays:
-                relay.kill_process()
+            kill_relays(self._relays)
             time.sleep(FAULT_DURATION_S)
             for relay in self._relays:
                 relay.start_process()
@@ -110,10 +117,8 @@ class RelayFaultInjector:
 
 def restart_relays(configs: dict[Relay, str]) -> None:
     """No relay runs while a file is written, which can take seconds on a busy disk."""
-    for relay in configs:
-        relay.process.kill()
+    kill_relays(list(configs))
     for relay, config in configs.items():
-        relay.process.wait()
         relay.config_path.write_text(config)
     for relay in configs:
         relay.start_process()

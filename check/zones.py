@@ -15,7 +15,7 @@ from check.local import LINK_INTERVAL_S
 from check.network import FIRST_PORT, ZONES, Network
 from check.population import add_applicants, create_population, hold_last_group
 from check.record import Json, RecordWriter
-from check.relays import RELAY_PAUSE_S, RelayFaultInjector, pause_relays
+from check.relays import RELAY_PAUSE_S, RelayFaultInjector, kill_relays, pause_relays
 from check.report import verify_records
 
 # Native host `index` is in `ZONES[index]`. The browsers are a further host, in the first zone.
@@ -170,8 +170,7 @@ class Scenario:
         cut = (list_all_gids(len(network.relays)), ports)
         with self._record_cut("lose a zone and change the directory", [], len(ports)):
             with drop_connections(cut):
-                for relay in network.list_relays(zone):
-                    relay.kill_process()
+                kill_relays(network.list_relays(zone))
                 time.sleep(FAULT_DURATION_S)
                 network.remove_relay(ports[0])
                 network.add_relays(ADDED_RELAY_ZONES)
@@ -206,8 +205,7 @@ def finish_run(network: Network, hosts: HostProcesses) -> None:
     """The witness has the first directory, and must do without one zone."""
     hosts.run_step("stop")
     network.record_readiness()
-    for relay in network.relays:
-        relay.kill_process()
+    kill_relays(network.relays)
     absent_relays = network.list_relays(ZONES[-1])
     for relay in network.relays:
         if relay not in absent_relays:

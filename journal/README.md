@@ -103,6 +103,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [path-scheduling.md](path-scheduling.md): Scheduling by a path estimator and a work table
 - [photo-metadata.md](photo-metadata.md): Photo metadata
 - [process-tests.md](process-tests.md): Process tests without timing assertions
+- [promises-of-0.3.0.md](promises-of-0.3.0.md): The promises of 0.3.0, and a history in three zones
 - [quic.md](quic.md): QUIC or TCP
 - [quorum-model.md](quorum-model.md): An exhaustive model of the quorum protocol
 - [quorum-reads-in-storms.md](quorum-reads-in-storms.md): Quorum reads and probes behind a saturated uplink

@@ -173,6 +173,15 @@ class ExtendedRuleTest(RecordTest):
         self.hold_drafts()
         self.assert_violation("hold", "sealed third unsynced")
         self.assert_violation("hold", "sealed first without a quorum")
+        self.find_line("fault", description="partition")["is_full"] = True
+        self.assertEqual(len(self.list_violations("hold")), 1)
+
+    def test_list_of_unsaved_operations_bounds_the_time_of_a_save(self) -> None:
+        self.find_line("operation", event_id="first")["time"] = 171
+        self.append_line("backlog", 162, device="admin", saved_ids=["first"])
+        self.assert_violation("saving", "unsaved for 12.0 s")
+        self.lines.remove(self.find_line("operation", event_id="first"))
+        self.assert_violation("no-loss", "is not saved or failed")
 
     def test_hold_excuses_a_draft_only_while_there_is_no_quorum(self) -> None:
         self.append_partition(140, 170, ([0], 4), ([1], 8))
