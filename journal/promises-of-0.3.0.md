@@ -81,4 +81,23 @@ A rule is one of `check/`. "Old" is the checker in `tests/reproductions/history/
 
 ## Runs
 
-RUNS
+All were `zones` on a shared 32-core virtual machine, with release builds without LTO, at load averages of 30 to 220. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
+Runs 2 and 3 had two messages per second and device, and the later ones five. Browsers took part from run 3 on.
+
+| Run | Product | Saved; deliveries | Longest delivery; save | Violations | Cause |
+|---|---|---|---|---|---|
+| 1 | 6371146b | Aborted | | | **Harness:** it expected an optional field in every feed entry. |
+| 2 | 6371146b | 8,850; 142,304 | 25.2 s; 22.5 s | 8 of `responses` | **Product:** reading an erased message returned 500 for up to 0.4 s after its retraction was undone. 077f786e has fixed that. |
+| | | | | 12,047 of `ten-seconds`, 9 of `saving` | **Machine, by the evidence:** for 50 s, processes waited for the shared disk 76 to 98% of the time. Outside that window nothing took over 8.2 s, and on tmpfs the same faults were clean. |
+| | | | | 1 of `quorum` | See below. |
+| 3 | 6371146b | 10,649; 159,707 | 4.9 s; 4.5 s | 1 of `quorum` | See below. |
+| 4 | 6f661fc8 | 22,975; 338,452 | 4.9 s; 8.0 s | 7 of `receipts` | **Harness:** it killed the twelve relays in turn, which took 1.5 s, and messages were saved in the first 1.4 s. It now signals all at once. |
+| | | | | 20 of `hold` | **Checker:** it took full relays for a missing quorum, although they still answer reads. |
+| 5 | 5932f427 | 25,879; 378,906 | 8.8 s; 5.3 s | None | |
+
+**Replacing a relay while a zone is down suspends quorums for 10 s.** In runs 2 and 3, a removal stayed pending for 11.5 and 10.8 s after the new directory was published, and in run 2 about 100 messages were `sealed_unsynced`.
+A new relay's partitions have only three other live replicas, so it recovers by the timeout that `docs/relays.md` states, and no quorum exists without it. The ten seconds for becoming binding are the check's own limit,
+so the rule now excuses that timeout, after a publish in an outage only. Nothing was lost or mislabelled.
+
+**Slow saves after a backlog were partly the recorder's.** It polls operations one by one. In run 4, a browser's messages reached their recipients 1.1 s after a dead zone, and were seen as saved after 8.0 s.
+The recorder now also lists the unsaved operations twice a second. An earlier, untraced save of 14.6 s at a load of 250 fits this cause, but its record is gone, so that is a guess.
