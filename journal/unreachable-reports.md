@@ -12,8 +12,12 @@ So a change cost up to seven writes, and one change in 5 s kept every edge conne
 
 - A shard keeps only the newest list, and each connection the one that it was sent. The list joins the connection's next write. A change that is undone before then costs nothing.
 - It causes a write at once only if it newly names the device's other relay, which concerns one connection in as many as there are relays.
-- The others wait in a queue, of which a shard writes 16 per tick: 1,280 per second on a four-core relay. A congested uplink writes none. An idle connection has a lease every 8.4 s anyway.
-- An idle connection stays idle, because `Idle` follows the report. No frame changed.
+- The others wait in a queue, of which a shard writes 16 per tick: 1,280 per second on a four-core relay. A relay that is congested or overloaded writes none. An idle connection has a lease every 8.4 s anyway.
+- A report that joins a lease or a heartbeat leaves an idle connection idle, because `Idle` follows it. No frame changed.
+
+At first no report restarted the fast heartbeats. That was a mistake: failures are correlated, and `side_without_a_primary_shares_what_one_member_has_after_links_have_flapped`
+then exceeded its 7 s, because a device noticed the loss of all its relays only after the idle interval. I had not run the sync client's tests. The reports that cause a write now restart them,
+which bounds reports and heartbeats together to about 5,100 writes per second. **The counts below and the run on 120 relays are of the first version.**
 
 I did not filter the list by the nine candidates of each subscription, as I had planned. With 12 subscriptions and 120 relays, about 60% of the connections would pass that filter.
 A device also uses the whole list to choose relays and for lookups.

@@ -15,7 +15,8 @@ use super::Shard;
 use super::session::{Phase, Session};
 use crate::endpoint::{ConnectionKey, Time};
 
-/// With four shards, this is about a twentieth of the writes that saturate a four-core relay.
+/// With four shards and the heartbeats that follow, this is at most a quarter of the writes that
+/// saturate a four-core relay.
 const MAX_WRITES_PER_TICK: usize = 16;
 
 #[derive(Default)]
@@ -53,14 +54,17 @@ impl UnreachableReports {
 
     /// Appends the list to `buffer` if the device has another one, and it is due or `has_write`.
     pub fn write_report(&self, session: &mut Session, has_write: bool, buffer: &mut Vec<u8>) {
-        if !(std::mem::take(&mut session.report.is_due) || has_write) || !self.is_outdated(session)
-        {
+        let is_due = std::mem::take(&mut session.report.is_due);
+        if !(is_due || has_write) || !self.is_outdated(session) {
             return;
         }
         session.report.relays = Some(self.relays.clone());
         codec::write_frame(&RelayFrame::Unreachable(self.relays.to_vec()), buffer);
-        // The device would otherwise expect the heartbeats of an active connection.
-        if session.is_idle() {
+        // Failures are correlated, so the fast heartbeats of an active connection should follow. They
+        // cost six writes, which only the due reports have a bound for.
+        if is_due {
+            session.heartbeat_count = 0;
+        } else if session.is_idle() {
             codec::write_frame(&RelayFrame::Idle, buffer);
         }
     }
@@ -99,14 +103,15 @@ impl Shard {
     }
 
     fn schedule_queued_reports(&mut self, now: Time) {
+        // Without capacity, the list waits for a lease or a heartbeat at the latest.
+        let has_capacity = self.live_delay.is_none() && !self.context.load.is_overloaded(now);
         let reports = &mut self.unreachable_reports;
         while reports.write_count < MAX_WRITES_PER_TICK
             && let Some(connection) = reports.queue.pop_front()
         {
             let Some(session) = self.sessions.get_mut(connection) else { continue };
             session.report.is_queued = false;
-            // A congested uplink has no packets to spare, so the list waits for another write.
-            if reports.is_outdated(session) && self.live_delay.is_none() {
+            if has_capacity && reports.is_outdated(session) {
                 session.report.is_due = true;
                 self.scheduler.write_now(connection, &mut session.schedule, now);
                 reports.write_count += 1;

@@ -28,7 +28,7 @@ fn count_informed_devices(cluster: &Cluster, relays: &[RelayId]) -> usize {
 }
 
 #[test]
-fn burst_of_failures_costs_about_one_write_per_idle_connection() {
+fn burst_of_failures_causes_writes_at_a_bounded_rate() {
     let mut cluster = Cluster::start(12);
     connect_idle_devices(&mut cluster);
     take_write_count(&mut cluster);
@@ -36,11 +36,25 @@ fn burst_of_failures_costs_about_one_write_per_idle_connection() {
         cluster.kill_relay(index);
         cluster.run_steps(10);
     }
-    cluster.run_seconds(9);
+    cluster.run_seconds(1);
+    let write_count = take_write_count(&mut cluster);
+    assert!(write_count < DEVICE_COUNT, "{write_count} writes");
+    cluster.run_seconds(8);
     let expected = Vec::from_iter((1..=5).map(|index| cluster.get_id(index)));
     assert_eq!(count_informed_devices(&cluster, &expected), DEVICE_COUNT);
-    let write_count = take_write_count(&mut cluster);
-    assert!(write_count < DEVICE_COUNT * 5 / 4, "{write_count} writes");
+}
+
+#[test]
+fn report_that_joins_a_lease_leaves_the_connection_idle() {
+    let mut cluster = Cluster::start(4);
+    let device = connect_idle_devices(&mut cluster)[DEVICE_COUNT - 1];
+    cluster.devices[device].request_leases(1, cluster.directory.version, 1000);
+    cluster.run_seconds(1);
+    cluster.devices[device].heartbeat_count = 0;
+    cluster.kill_relay(3);
+    cluster.run_seconds(9);
+    assert_eq!(cluster.devices[device].unreachable_relays, [cluster.get_id(3)]);
+    assert_eq!(cluster.devices[device].heartbeat_count, 1, "expected only the frame `Idle`");
 }
 
 #[test]
