@@ -359,7 +359,7 @@ pub(crate) struct OfferItem {
     pub retention_watermark: Epoch,
     /// For a whole topic in which anything has expired, the fingerprint of its tombstones.
     pub tombstones: Option<Fingerprint>,
-    /// For a bucket of control events, all those after `skip` if they are few. A relay that only
+    /// For control events, all those after `skip` if they are few. A relay that only
     /// forwards an invitation never has its replicas' fingerprint, so they would pull a list each time.
     pub new_ids: Option<Vec<EventId>>,
 }

@@ -1,7 +1,7 @@
 //! The receiving side of anti-entropy: pulls the items of an offer that differ, and confirms it.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hoska_wire::{EventId, RelayId, Topic};
 
@@ -11,12 +11,14 @@ use super::pull_work::PullWork;
 use super::scan::{MAX_OFFER_ITEMS, get_fingerprint};
 use crate::message::Peer;
 use crate::protocol::{
-    MAX_REQUESTED_IDS, OfferItem, PeerFrame, ReplicationFrame, ReplicationStream,
+    MAX_REQUESTED_IDS, OfferItem, OfferScope, PeerFrame, ReplicationFrame, ReplicationStream,
 };
 use crate::storage::Result;
-use crate::store::Store;
+use crate::store::{Listing, Store};
 
 const MAX_PULLS_PER_OFFER: usize = 32;
+/// Listing this many consecutive events costs about as much as finding one by its ID.
+const ROWS_PER_LOOKUP: u64 = 8;
 
 /// The offers that have not been confirmed yet.
 #[derive(Default)]
@@ -71,12 +73,18 @@ impl Replica {
                 }
                 None => false,
             };
-            if !has_other_expiries
-                && get_fingerprint(store, item.topic, item.scope)? == item.fingerprint
-            {
+            let fingerprint = get_fingerprint(store, item.topic, item.scope)?;
+            if !has_other_expiries && fingerprint == item.fingerprint {
                 continue;
             }
             if let Some(ids) = &mut item.new_ids {
+                if matches!(item.scope, OfferScope::Control)
+                    && fingerprint.count <= ROWS_PER_LOOKUP * ids.len() as u64
+                {
+                    let known_ids =
+                        BTreeSet::from_iter(store.list_page(item.topic, Listing::CONTROL, 0)?.ids);
+                    ids.retain(|id| !known_ids.contains(id));
+                }
                 *ids = list_uncommitted_ids(store, item.topic, ids)?;
             }
             if item.new_ids.as_ref().is_none_or(|ids| !ids.is_empty()) {

@@ -370,9 +370,13 @@ impl Replica {
         let Some(Offers { peer, interest, scan, .. }) = self.peers.get_mut(&id) else {
             return Ok(());
         };
-        if let Some(items) =
-            scan.build_offer(self.writer.store(), interest, self.progress.nonempty())?
-        {
+        let own_partitions = self.topology.get_roles(&self.context.id).replica;
+        if let Some(items) = scan.build_offer(
+            self.writer.store(),
+            interest,
+            self.progress.nonempty(),
+            own_partitions,
+        )? {
             let peer = *peer;
             self.send_offer(peer, ReplicationStream::Scan, items);
         }

@@ -3,8 +3,8 @@
 //! The first pass covers the control events, so that a replica counts toward quorums long before it
 //! has copied the messages.
 
-use hoska_wire::placement::{PARTITION_COUNT, Partition};
-use hoska_wire::{Class, Fingerprint, Topic};
+use hoska_wire::placement::{PARTITION_COUNT, Partition, get_partition};
+use hoska_wire::{Class, EventId, Fingerprint, Topic};
 
 use crate::partition_set::PartitionSet;
 use crate::protocol::{OfferItem, OfferScope, Scanned};
@@ -13,7 +13,7 @@ use crate::store::{FIRST_TOPIC, Listing, Store, TopicCursor};
 
 pub(super) const MAX_OFFER_ITEMS: usize = 1024;
 /// The most of [`OfferItem::new_ids`].
-const MAX_OFFERED_IDS: u64 = 16;
+const MAX_OFFERED_IDS: u64 = 32;
 const FIRST_POSITION: (Pass, TopicCursor) = (Pass::Control, (0, FIRST_TOPIC));
 
 /// The partitions of which a peer gets offers.
@@ -80,12 +80,13 @@ impl Scan {
     }
 
     /// Returns the next offer, unless one is outstanding or the scan has ended. `nonempty` has the
-    /// partitions with events.
+    /// partitions with events, and `own_partitions` those that this relay is a replica of.
     pub fn build_offer(
         &mut self,
         store: &Store,
         interest: &Interest,
         nonempty: PartitionSet,
+        own_partitions: PartitionSet,
     ) -> Result<Option<Vec<OfferItem>>> {
         let (Some((pass, start)), None) = (self.position, self.outstanding) else {
             return Ok(None);
@@ -98,7 +99,10 @@ impl Scan {
         let mut items = Vec::new();
         for topic in topics {
             items.extend(match pass {
-                Pass::Control => Some(build_item(store, topic, OfferScope::Control, 0)?),
+                Pass::Control if own_partitions.contains(get_partition(&topic)) => {
+                    Some(build_item(store, topic, OfferScope::Control, 0)?)
+                }
+                Pass::Control => Some(build_forwarded_item(store, topic)?),
                 Pass::Content => build_content_item(store, topic)?,
             });
         }
@@ -137,6 +141,30 @@ fn list_topics(
     Ok((topics, cursor))
 }
 
+/// Returns the item for control events that this relay only forwards, such as some invitations of an
+/// inbox. Their fingerprint is never that of a replica, so without the IDs each scan would pull them all.
+fn build_forwarded_item(store: &Store, topic: Topic) -> Result<OfferItem> {
+    let item = build_item(store, topic, OfferScope::Control, 0)?;
+    Ok(OfferItem {
+        new_ids: find_offered_ids(store, topic, Listing::CONTROL, item.fingerprint)?,
+        ..item
+    })
+}
+
+/// Returns the IDs of `listing` if they are few. `fingerprint` includes the skipped events.
+fn find_offered_ids(
+    store: &Store,
+    topic: Topic,
+    listing: Listing,
+    fingerprint: Fingerprint,
+) -> Result<Option<Vec<EventId>>> {
+    if fingerprint.count.saturating_sub(listing.skip) > MAX_OFFERED_IDS {
+        return Ok(None);
+    }
+    let page = store.list_page(topic, listing, 0)?;
+    Ok(page.next.is_none().then_some(page.ids))
+}
+
 /// Returns the item for a whole topic, unless the pass over the control events has covered it.
 fn build_content_item(store: &Store, topic: Topic) -> Result<Option<OfferItem>> {
     let item = OfferItem {
@@ -160,13 +188,12 @@ pub(super) fn build_item(
         OfferScope::Control | OfferScope::Bucket(_) => None,
     };
     let new_ids = match scope {
-        OfferScope::Bucket(bucket)
-            if bucket.class == Class::Control
-                && fingerprint.count.saturating_sub(skip) <= MAX_OFFERED_IDS =>
-        {
-            let page = store.list_page(topic, Listing { first: bucket, skip, last: bucket }, 0)?;
-            page.next.is_none().then_some(page.ids)
-        }
+        OfferScope::Bucket(bucket) if bucket.class == Class::Control => find_offered_ids(
+            store,
+            topic,
+            Listing { first: bucket, skip, last: bucket },
+            fingerprint,
+        )?,
         _ => None,
     };
     Ok(OfferItem { topic, scope, skip, fingerprint, retention_watermark: 0, tombstones, new_ids })

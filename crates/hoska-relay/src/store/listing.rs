@@ -15,6 +15,10 @@ pub(crate) struct Listing {
     pub last: Bucket,
 }
 
+impl Listing {
+    pub const CONTROL: Self = Self { first: Bucket::FIRST, skip: 0, last: Bucket::LAST_CONTROL };
+}
+
 /// A message or chunk that the requester may have deleted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct AgedId {

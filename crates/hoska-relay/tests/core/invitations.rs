@@ -200,3 +200,23 @@ fn start_turns_the_archives_of_an_earlier_release_into_inbox_events() {
         assert_eq!(cluster.read_stored_ids(0, archive), BTreeSet::new());
     }
 }
+
+#[test]
+fn restart_pulls_no_inbox_of_which_a_relay_only_forwards_a_part() {
+    let mut cluster = Cluster::start(12);
+    let inboxes = (0..1000u32).map(|index| Topic(*blake3::hash(&index.to_be_bytes()).as_bytes()));
+    let inboxes = Vec::from_iter(inboxes);
+    for (seed, inboxes) in (0..3).flat_map(|_| inboxes.chunks(100)).enumerate() {
+        let mut group = cluster.create_group(seed as u64);
+        let invite = |inbox: &Topic| Invitation::new(*inbox, [seed as u8; 32], &[0xa5; 80]);
+        let key = group.rotate_and_invite(&Vec::from_iter(inboxes.iter().map(invite)));
+        cluster.save_events(seed % 12, &[key]);
+    }
+    cluster.run_seconds(5);
+    cluster.restart_relay(0);
+    cluster.wait_until("the links are up", |it| it.get_status(0).connected_relay_count == 11);
+    let start_time = cluster.now;
+    cluster.wait_until("the relay is ready", |it| it.get_status(0).is_ready);
+    let round_trip_count = (cluster.now - start_time).as_millis() / 20;
+    assert!(round_trip_count <= 5, "{round_trip_count} round trips");
+}

@@ -164,6 +164,11 @@ impl Links {
             state.is_probe_repeated = state.probe_times.insert(entry.id, now).is_some()
                 || state.probe_count >= MAX_ATTEMPT_COUNT;
             state.probe_count += 1;
+            // An idle connection carries a new report only with its next frame.
+            if !std::mem::take(&mut state.min_probe_time).is_zero() {
+                let links = self.links.iter_mut().filter(|(id, _)| self.subscribed.contains(id));
+                links.for_each(|(_, link)| link.send_ping(now));
+            }
             self.open_link(entry, Purpose::Probe, now);
         }
     }
