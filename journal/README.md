@@ -129,6 +129,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [search.md](search.md): Searching messages
 - [second-membership-check.md](second-membership-check.md): An independent check of the mechanisms added after `6391715`
 - [seed-batches.md](seed-batches.md): New seeds on every commit
+- [send-path.md](send-path.md): What a send waits for
 - [separate-compositions.md](separate-compositions.md): Each unsent message is its own composition
 - [sibling-inbox.md](sibling-inbox.md): A revocation for a group that only the lost device was told of
 - [simulated-overload.md](simulated-overload.md): Overload in the simulator
