@@ -479,3 +479,20 @@ fn random_corrections_converge_in_any_arrival_order() {
     }
     assert!(edit_count > 50 && retraction_count > 50, "{edit_count} and {retraction_count}");
 }
+
+#[test]
+fn messages_that_are_found_together_equal_those_that_are_read_alone() {
+    let ([mut ana, mut bao], group) = create_members(["ana", "bao"]);
+    let ids = ["read", "edited", "retracted", "plain"].map(|text| ana.send_text(group, text));
+    ana.edit_message(group, ids[1], "new text".into()).unwrap();
+    ana.retract_message(group, ids[2]).unwrap();
+    bao.pull(&mut ana);
+    bao.mark_messages_read(group, &ids[..1]).unwrap();
+
+    let mut expected = Vec::from(ids.map(|id| Some(bao.get_message(group, id).unwrap())));
+    expected.extend([None, None]);
+    let mut requested = Vec::from(ids.map(|id| (group, id)));
+    requested.extend([(group, EventId([7; 32])), (hoska_wire::Topic([7; 32]), ids[0])]);
+    assert_eq!(bao.find_messages(&requested, usize::MAX).unwrap(), expected);
+    assert_eq!(bao.find_messages(&requested, 0).unwrap(), expected[..1]);
+}
