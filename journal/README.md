@@ -165,3 +165,4 @@ Each file records one decision or investigation: the problem, the options with t
 - [websockets.md](websockets.md): WebSockets
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time goes
 - [windows.md](windows.md): The device on Windows
+- [writer-time.md](writer-time.md): The writer's time in catch-up, unblocking, live deliveries and reads
