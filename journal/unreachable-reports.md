@@ -38,3 +38,9 @@ Liveness needed no change. The router runs only a shard's cheap inputs, with at 
 
 The last two rows are two runs each, at a load average of 60 to 260. Those relays have 290 connections, so the limit on the rate never applies, and the gain is that of the heartbeats alone.
 Of the remaining writes, half are reports, a fifth leases, and the rest the failovers of the paused relays' devices. One machine did not reproduce the collapse.
+
+Failover is as fast as before, within the noise. `silent-relay.toml` with storeless clients, both builds at the same time at a load average of 200, had a p99 of 89, 73 and 102 ms in the
+window of the failure without the change, and 103, 85 and 84 ms with its final version. With device processes and the first version, three alternating runs had 125, 64 and 64 ms before
+and 233, 186 and 78 after, but the later runs were also slower outside the failure. Three simultaneous pairs at a load of 300 had 541, 819 and 1,245 against 397, 1,278 and 1,589.
+
+**It was not enough:** 1.1M clients [still do not join](the-full-fleet.md#120-relays).
