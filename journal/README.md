@@ -26,6 +26,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [binding-exclusions.md](binding-exclusions.md): When a removal, revocation or reset is binding
 - [blocking-output.md](blocking-output.md): A blocked log, and readiness without evidence
 - [browser-app.md](browser-app.md): The device in a browser
+- [bursts-of-changes-and-drafts.md](bursts-of-changes-and-drafts.md): Additions in a partition, and other devices' drafts on a slow link
 - [capacity-model.md](capacity-model.md): Scale-out, and a model beyond it
 - [catch-up-under-traffic.md](catch-up-under-traffic.md): Catch-up under live traffic
 - [checkpoints.md](checkpoints.md): Checkpoints in place of `Resync`
