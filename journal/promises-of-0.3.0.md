@@ -81,8 +81,8 @@ A rule is one of `check/`. "Old" is the checker in `tests/reproductions/history/
 
 ## Runs
 
-All were `zones` on a shared 32-core virtual machine, with release builds without LTO, at load averages of 30 to 220. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
-Runs 2 and 3 had two messages per second and device, and the later ones five. Browsers took part from run 3 on.
+All were `zones` on a shared 32-core virtual machine, with release builds without LTO, at load averages of 30 to 270. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
+Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs 6 and 7 three. Runs 3 to 5 had browsers.
 
 | Run | Product | Saved; deliveries | Longest delivery; save | Violations | Cause |
 |---|---|---|---|---|---|
@@ -94,10 +94,17 @@ Runs 2 and 3 had two messages per second and device, and the later ones five. Br
 | 4 | 6f661fc8 | 22,975; 338,452 | 4.9 s; 8.0 s | 7 of `receipts` | **Harness:** it killed the twelve relays in turn, which took 1.5 s, and messages were saved in the first 1.4 s. It now signals all at once. |
 | | | | | 20 of `hold` | **Checker:** it took full relays for a missing quorum, although they still answer reads. |
 | 5 | 5932f427 | 25,879; 378,906 | 8.8 s; 5.3 s | None | |
+| 6, with 15 relays | 6dcbb0fb | 15,695; 246,910 | 8.4 s; 5.0 s | None | |
+| 7 | 6dcbb0fb | 15,546; 245,335 | 7.6 s; 7.7 s | 1 of `saving` | **Checker:** an addition stayed queued for 13.1 s on the side without a quorum. `docs/api.md` lets it wait for a sync, so the check's own limit now needs a quorum. |
 
 **Replacing a relay while a zone is down suspends quorums for 10 s.** In runs 2 and 3, a removal stayed pending for 11.5 and 10.8 s after the new directory was published, and in run 2 about 100 messages were `sealed_unsynced`.
 A new relay's partitions have only three other live replicas, so it recovers by the timeout that `docs/relays.md` states, and no quorum exists without it. The ten seconds for becoming binding are the check's own limit,
 so the rule now excuses that timeout, after a publish in an outage only. Nothing was lost or mislabelled.
+
+**The margin is smallest around a partition.** The deliveries of 8.4 and 8.8 s were the history for a device that was linked during one. The save of 7.7 s was a draft on the side without a quorum,
+which was sealed together with its admin's queued additions.
+
+**An undone retraction depends on timing.** It occurred in runs 2, 6 and 7, when a partition healed, and in no run with browsers. The report counts it, and `coverage` does not require it.
 
 **Slow saves after a backlog were partly the recorder's.** It polls operations one by one. In run 4, a browser's messages reached their recipients 1.1 s after a dead zone, and were seen as saved after 8.0 s.
 The recorder now also lists the unsaved operations twice a second. An earlier, untraced save of 14.6 s at a load of 250 fits this cause, but its record is gone, so that is a guess.
