@@ -385,6 +385,11 @@ impl Link {
         self.lease_expiry_time.map_or(Time::MAX, |time| time.saturating_sub(duration))
     }
 
+    /// Returns whether the connection has a lease that outlasts the handshake of another one.
+    pub fn has_lasting_lease(&self, now: Time) -> bool {
+        self.lease_expiry_time.is_some() && now < self.get_replacement_deadline()
+    }
+
     pub fn get_suspected_relays(&self, now: Time) -> &[RelayId] {
         let (relays, expiry_time) = &self.suspected_relays;
         if now < *expiry_time { relays } else { &[] }

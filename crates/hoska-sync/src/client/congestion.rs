@@ -43,21 +43,25 @@ impl Client {
             .chain(self.links.edge())
             .any(|id| self.links.get(id).is_some_and(|link| link.is_lagging(now)));
         // A buffer that delays all connections has also dropped packets of each, and TCP needs longer
-        // to recover from that than a handshake takes.
+        // to recover from that than a handshake takes. One whose lease lasts that long delays no draft.
         let is_buffer_full = is_lagging && !self.links.get_queue_delay().is_zero();
         for connection in Vec::from_iter(self.sessions.keys().copied()) {
             let Some(link) = self.links.get(connection) else { continue };
-            if has_drafts && (is_buffer_full || link.is_lagging(now)) {
+            let is_delayed = is_buffer_full && !link.has_lasting_lease(now);
+            if has_drafts && (is_delayed || link.is_lagging(now)) {
                 let round_trip = link.get_bounded_round_trip() + link.queue_delay;
                 self.pause_end_time = Some(now + MAX_PAUSE + round_trip * PAUSE_ROUND_TRIP_COUNT);
                 self.replace_connection(connection, now);
             }
         }
         self.pause_end_time = self.get_pause_end_time(now).filter(|time| now < *time);
+        let edge = self.links.edge().and_then(|id| self.links.get(id));
+        self.reconciler.is_edge_queued = edge.is_some_and(|link| link.has_live_queue(now));
         // Fetches of the announced events would put a second copy of that queue before the answers.
-        let mut links = self.sessions.keys().filter_map(|id| self.links.get(*id));
-        self.reconciler.is_paused = self.pause_end_time.is_some()
-            || (has_drafts && links.any(|link| link.has_live_queue(now)));
+        // Once it is dropped, a connection with a lease downloads its events during the handshake.
+        let links = || self.sessions.keys().filter_map(|id| self.links.get(*id));
+        self.reconciler.is_paused = (has_drafts && links().any(|link| link.has_live_queue(now)))
+            || (self.pause_end_time.is_some() && !links().any(|link| link.has_lasting_lease(now)));
     }
 
     /// Closes a connection whose relay is reachable, so the others do not stand in for that relay

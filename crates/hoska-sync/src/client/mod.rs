@@ -93,7 +93,7 @@ pub struct Client {
     activity_end_time: Time,
     has_user_activity: bool,
     outage: Option<Outage>,
-    /// Until when at most the edge only announces events, and only control events are downloaded.
+    /// Until when at most the edge only announces events. Without a lease, only control events are downloaded.
     pause_end_time: Option<Time>,
     publisher: Publisher,
     bindings: Bindings,

@@ -34,7 +34,7 @@ pub(super) struct ThreadTop {
     ancestor_count: u16,
 }
 
-/// Limits the fetches of announced events that may only be queued at the edge. One request for a
+/// Limits the downloads of events that may only be queued at the edge. One request for a
 /// whole window is in flight, because only a full window shows whether the announcer is faster.
 #[derive(Default)]
 pub(super) struct DuplicateBudget {
@@ -161,8 +161,11 @@ impl Reconciler {
             }
         }
         fetch.ids.retain(|id| !pending_ids.contains(id));
+        // The edge delivers its queue oldest first, so the fetches take it newest first.
+        let is_queued = fetch.announcer.is_some() && self.is_edge_queued;
+        let rank = if is_queued { !(self.next_task_id as u32) } else { 0 };
         let work = Work::Fetch(Fetch { first_task_id: self.next_task_id, ..fetch });
-        self.enqueue_task(Task { id: 0, topic, wrap_hint, round: None, rank: 0, work });
+        self.enqueue_task(Task { id: 0, topic, wrap_hint, round: None, rank, work });
         true
     }
 
@@ -198,11 +201,14 @@ impl Reconciler {
     }
 
     /// Short fetches have a budget of their own, so that a quiet topic passes the queue of a busy one.
+    /// A round also finds the messages in the edge's queue missing, so its pages share the other budget.
     pub(super) fn select_budget(&self, task: &Task, path: Path) -> Option<usize> {
         let is_announced = matches!(task.work, Work::Fetch(Fetch { announcer: Some(_), .. }));
         let length = task.count_events() as usize * self.get_event_length(task);
-        (is_announced && !self.is_faster_than_edge(path))
-            .then_some(usize::from(length <= PACKET_LENGTH))
+        let is_message_page = matches!(task.round, Some((Class::Message, _))) && !task.is_bound();
+        let may_duplicate = is_announced || (is_message_page && self.is_edge_queued);
+        (may_duplicate && !self.is_faster_than_edge(path))
+            .then_some(usize::from(is_announced && length <= PACKET_LENGTH))
     }
 
     pub(super) fn is_faster_than_edge(&self, path: Path) -> bool {

@@ -99,6 +99,8 @@ pub(super) struct Reconciler {
     pub finds_surplus: bool,
     /// Whether only comparisons and control events are requested.
     pub is_paused: bool,
+    /// Whether the edge has sent live events that still wait for a full link.
+    pub is_edge_queued: bool,
     topology: Topology,
     topics: BTreeMap<Topic, TopicState>,
     /// The classes that the edge may have skipped events of, until a round succeeds.
@@ -146,6 +148,7 @@ impl Reconciler {
             thread_pool: LazyPool::default(),
             finds_surplus: true,
             is_paused: false,
+            is_edge_queued: false,
             topology: Topology::new(directory, rng.random()),
             topics: BTreeMap::new(),
             unsettled: BTreeSet::new(),

@@ -48,7 +48,8 @@ pub(super) struct Task {
     pub wrap_hint: WrapHint,
     /// The round that is unfinished until this task is, or `None` for a single fetch.
     pub round: Option<RoundKey>,
-    /// The number of newer parts of the same backlog. Topics take turns by rank.
+    /// The number of newer parts of the same backlog. Topics take turns by rank. Behind a queue
+    /// at the edge, the fetches of announced events have the highest ranks, newest first.
     pub rank: u32,
     pub work: Work,
 }

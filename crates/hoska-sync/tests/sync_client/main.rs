@@ -19,6 +19,7 @@ mod rebalance;
 mod reconnect;
 mod returning_zone;
 mod sealing;
+mod slow_downlink;
 mod store;
 mod subscription_limit;
 mod takeover;

@@ -57,6 +57,8 @@ pub struct TestDevice {
     pub profile: LinkProfile,
     /// When the downlink and the uplink finish what is queued.
     idle_times: [Time; 2],
+    /// If set, each connection has a downlink queue of its own, as under fair queueing.
+    pub queue_idle_times: Option<BTreeMap<ConnectionId, Time>>,
     has_input: bool,
 }
 
@@ -218,7 +220,14 @@ impl World {
         topics.iter().for_each(|topic| store.set_topic(*topic, TopicMode::Subscribed));
         let client = Client::new(&store, index as u64);
         let idle_times = [self.now; 2];
-        self.devices.push(TestDevice { client, store, profile, idle_times, has_input: true });
+        self.devices.push(TestDevice {
+            client,
+            store,
+            profile,
+            idle_times,
+            queue_idle_times: None,
+            has_input: true,
+        });
         index
     }
 
@@ -646,15 +655,20 @@ impl World {
         // A device acknowledges a relay's packet by another, and a relay by its response.
         let overhead = RECORD_OVERHEAD + (2 - direction) * PACKET_OVERHEAD;
         self.ip_length += if bytes.is_empty() { 0 } else { bytes.len() + overhead };
-        let mut time = self.devices[device].idle_times[direction].max(self.now);
+        let TestDevice { idle_times, queue_idle_times, .. } = &mut self.devices[device];
+        let idle_time = match (destination, queue_idle_times) {
+            (Endpoint::Device(_, connection), Some(times)) => times.entry(connection).or_default(),
+            _ => &mut idle_times[direction],
+        };
+        let (mut time, mut arrivals) = (self.now.max(*idle_time), Vec::new());
         for segment in bytes.chunks(SEGMENT_LENGTH.max(rate as usize / 1000)) {
             time += Duration::from_secs(segment.len() as u64) / rate;
-            self.schedule(
-                min_time.max(time + profile.round_trip / 2),
-                Event::Bytes(destination, segment.to_vec()),
-            );
+            arrivals.push((min_time.max(time + profile.round_trip / 2), segment.to_vec()));
         }
-        self.devices[device].idle_times[direction] = time;
+        *idle_time = time;
+        for (arrival_time, segment) in arrivals {
+            self.schedule(arrival_time, Event::Bytes(destination, segment));
+        }
         min_time.max(time + profile.round_trip / 2)
     }
 
