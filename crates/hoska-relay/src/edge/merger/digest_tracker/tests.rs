@@ -216,3 +216,23 @@ fn subscribers_obtain_every_stored_event_in_any_order_of_changes_and_frames() {
         }
     }
 }
+
+#[test]
+fn comparison_before_the_digest_of_a_returning_replica_concerns_no_other_subscriber() {
+    let mut model = Model { is_replicating: true, ..Model::default() };
+    model.tracker.set_replicas((0..REPLICA_COUNT).map(to_peer), model.now);
+    for index in 0..2 {
+        model.replicas[index].events.insert(EventId([1; 32]));
+        model.tracker.record_digest(
+            to_peer(index),
+            [EventId([1; 32])].into_iter().sum(),
+            model.now,
+        );
+    }
+    model.subscribers.resize_with(2, Subscriber::default);
+    model.compare(0, 2);
+    model.tracker.record_digest(to_peer(2), Digest::default(), model.now);
+    (0..3).for_each(|_| model.advance(MAX_SETTLING_TIME));
+    assert_eq!(model.subscribers[0].versions, BTreeSet::from([1]));
+    assert_eq!(model.subscribers[1].versions, BTreeSet::new());
+}
