@@ -63,6 +63,8 @@ pub(super) struct Goal {
     pub is_overloaded: bool,
     /// False while so many relays are unreachable that no replica can be complete.
     pub may_complete: bool,
+    /// When the repetitions that such an outage has suspended resume.
+    pub resume_time: Time,
 }
 
 #[derive(Default)]
@@ -159,7 +161,7 @@ impl Plan {
         &self,
         paths: &[(Path, ReplicaRole)],
         pending_paths: &[Path],
-        Goal { set_size, needs_quorum, is_overloaded, may_complete }: Goal,
+        Goal { set_size, needs_quorum, is_overloaded, may_complete, resume_time }: Goal,
         repetition_time: Time,
         is_exhaustive: bool,
     ) -> Vec<(Path, Time)> {
@@ -189,7 +191,7 @@ impl Plan {
             } else if is_overloaded && !needs_quorum {
                 (!is_caught_up || role == ReplicaRole::Primary).then_some(repetition_time)
             } else if is_caught_up {
-                let time = if self.may_complete_pair(path) { Time::ZERO } else { repetition_time };
+                let time = if self.may_complete_pair(path) { resume_time } else { repetition_time };
                 (role == ReplicaRole::Primary).then_some(time)
             } else if is_new(path)
                 && has_two_routes

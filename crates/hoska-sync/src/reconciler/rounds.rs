@@ -168,6 +168,7 @@ impl Reconciler {
                 set_size,
                 needs_quorum,
                 is_overloaded: state.has_met_overload,
+                resume_time: state.resume_time,
                 // A further round of control events may still find a read quorum.
                 may_complete: may_complete
                     || (class == Class::Control && plan.find_quorum_time(set_size).is_none()),

@@ -171,6 +171,8 @@ pub(super) struct TopicState {
     repetition_count: u32,
     /// See [`super::plan::Goal::may_complete`].
     may_complete: bool,
+    /// See [`super::plan::Goal::resume_time`].
+    pub resume_time: Time,
     /// Whether relays were overloaded when the latest round ended.
     pub has_met_overload: bool,
     /// While the topic has imports, the uploaded events with two receipts. A full replica never
@@ -202,6 +204,7 @@ impl TopicState {
             repetition_time: Time::ZERO,
             repetition_count: 0,
             may_complete: true,
+            resume_time: Time::ZERO,
             has_met_overload: false,
             saved_ids: BTreeSet::new(),
         }
@@ -220,6 +223,7 @@ impl TopicState {
             while self.repetition_time <= now {
                 self.schedule_repetition(rng, self.repetition_time.max(earliest_time));
             }
+            self.resume_time = self.repetition_time;
         }
     }
 

@@ -69,7 +69,13 @@ impl Fleet {
         ZONE.iter().for_each(|relay| restore(&mut self.world, *relay));
         // A device that moves back to its preferred relay would compare every topic there.
         ZONE.iter().for_each(|relay| self.world.relays[*relay].ignore = is_trial_query);
-        let lapse_count = self.run_traffic(SCAN_SECONDS + 4);
+        let mut lapse_count = self.run_traffic(2);
+        let early_count = self.world.traffic.get("Query").map_or(0, |(count, _)| *count);
+        assert!(
+            early_count <= MEMBER_COUNT * GROUP_COUNT as usize / 6,
+            "{early_count} queries at once"
+        );
+        lapse_count += self.run_traffic(SCAN_SECONDS + 2);
         let counts = ["DigestChanged", "List", "Repair", "Query"]
             .map(|kind| self.world.traffic.get(kind).map_or(0, |(count, _)| *count));
         println!("checkpoints, lists, repairs, queries: {counts:?}; lapses: {lapse_count}");
