@@ -19,7 +19,9 @@ use crate::{ConnectionId, Time};
 /// lasts.
 const FAILED_PRIMARY_DELAY: Duration = Duration::from_secs(3);
 /// A relay that returns links to its peers within this time, which ends their reports.
-const RETURN_DELAY: Duration = Duration::from_secs(3);
+const RETURN_DELAY: Duration = Duration::from_secs(2);
+/// A device waits for that at most once in this period, however many relays return.
+const MIN_RETURN_INTERVAL: Duration = Duration::from_secs(20);
 /// Twice those of a handshake.
 const PROBE_ROUND_TRIP_COUNT: u32 = 4;
 
@@ -46,6 +48,8 @@ pub(super) struct UnreachableRelays {
     is_probe_repeated: bool,
     /// No probe starts earlier.
     min_probe_time: Time,
+    /// When a repeated probe has last been answered and discarded.
+    return_time: Option<Time>,
 }
 
 impl UnreachableRelays {
@@ -64,10 +68,12 @@ impl UnreachableRelays {
     /// compare every topic there for nothing.
     pub fn record_answered_probe(&mut self, now: Time) -> bool {
         self.restart_probes();
-        if self.is_probe_repeated {
-            self.min_probe_time = now + RETURN_DELAY;
+        let is_return = self.is_probe_repeated
+            && self.return_time.is_none_or(|time| now >= time + MIN_RETURN_INTERVAL);
+        if is_return {
+            (self.return_time, self.min_probe_time) = (Some(now), now + RETURN_DELAY);
         }
-        !self.is_probe_repeated
+        !is_return
     }
 }
 

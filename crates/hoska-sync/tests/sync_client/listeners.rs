@@ -40,3 +40,24 @@ fn trials_are_dropped_while_a_backlog_fills_the_own_link() {
         assert_eq!(count_open_connections(&world), 0);
     }
 }
+
+#[test]
+fn device_that_reaches_the_other_side_again_discards_one_probe_and_listens_there() {
+    for (seed, is_silent) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, history) = (World::with_zones(9, 3), History::new(seed, 1));
+        for relay in world.relays.iter_mut().skip(2).step_by(3) {
+            (relay.side, relay.is_port_closed) = (1, true);
+        }
+        world.relays[2].is_silent = is_silent;
+        world.add_member(LinkProfile::REFERENCE, &history);
+        world.run_for(2 * PROMISE + Duration::from_millis(1700 * seed));
+        [5, 8].into_iter().for_each(|relay| world.relays[relay].is_port_closed = false);
+        let count_handshakes =
+            |it: &World| it.relays[5].handshake_count + it.relays[8].handshake_count;
+        world.run_until(2 * PROMISE, |world| count_handshakes(world) == 1);
+        world.run_for(Duration::from_secs(4));
+        assert_eq!(count_handshakes(&world), 3);
+        world.run_for(PROMISE);
+        assert_eq!(count_handshakes(&world), 3, "a further probe was discarded");
+    }
+}
