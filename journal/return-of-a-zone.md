@@ -1,6 +1,6 @@
 # The return of a zone
 
-This examines the second run of [fleet-and-120-relays.md](fleet-and-120-relays.md), whose zone returns at 130 s. **The design is untested.**
+This examines the second run of [fleet-and-120-relays.md](fleet-and-120-relays.md), whose zone returns at 130 s. The first design below was not built; [What was built](#what-was-built) replaces it.
 
 ## What the records show
 
@@ -10,7 +10,7 @@ This examines the second run of [fleet-and-120-relays.md](fleet-and-120-relays.m
 - Two returned relays' readers reached 77 and 86% of a core.
 - Of 2,010 sampled late deliveries, 1,442 spent longer in `seal` than in `transit`. The 15 devices in many groups sent 14%.
 
-Queries, uploads and expired leases have no counters. The 8,000 uploads are stored events minus pulled and estimated new ones.
+Queries, uploads and expired leases had no counters. The 8,000 uploads are stored events minus pulled and estimated new ones.
 
 ## Causes, inferred from the code
 
@@ -21,7 +21,7 @@ Queries, uploads and expired leases have no counters. The 8,000 uploads are stor
 5. **Those rounds occupy the readers.** In `ReadQueue` a peer's scan has the share of one device, which prolongs step 2.
 6. **A draft without a lease waits for them.** A connection's queries are FIFO, and `serve_turns` serves busy connections last. Leases need no completeness, so **why they were missing is unexplained.**
 
-## Design: offers outlive their link
+## First design: offers outlive their link
 
 A reconnection becomes a gap, which already needs only the unconfirmed changes. An idle returning relay has almost none, so survivors are complete within a few round trips. The existing consensus and upload rules then apply.
 
@@ -56,10 +56,58 @@ The last row limits a device's periodic round with the stale replica to one `Com
 | End control rounds early too | A quorum would count without its downloads. |
 | A dishonest peer forges a token or withholds its report | It can already confirm without storing. One missing report leaves `Complete`. |
 
-## Reproduction
+## What was built
 
-**One machine:** `zone-down-peak.toml` with 9 relays, 600 users, `hub_share = 0.01`, `hub_group_count = 120`, 400 groups and 150 messages/s. Pause relays 2, 5 and 8 from 20 to 70 s, and run for 130 s. Confine the relays to two cores so that readers queue. Expect unready survivors and member uploads; lateness depends on saturation.
+Resuming offers shortens the time in which survivors answer `Partial`, but only for a return, and not for a restart. It also needs tokens whose failure loses events.
+Edges report after 0.5 s, which is less than the links need to come up. So the scan stays, and the time that it takes is made harmless. Quorums, reports and completeness are unchanged.
 
-**Virtual time,** in `sync_client`: use `World::with_zones(9, 3)`, 200 groups, 20 members and a `relay_delay` of 50 ms. Isolate a zone's relays for 50 s while every group sends, then heal. Delay the `Scan` stream's pulls per topic, which needs a new hook. Assert that survivors are ready within 1 s, and that members send no `List` or repair to a returned replica. Count frames, since virtual readers cost no time.
+`sync_client/returning_zone.rs` has 9 relays and 9 devices in 30 groups on a virtual clock. A zone is silent for 50 s, and anti-entropy then stalls for 8 s, as with a large store.
+A restart on the same disks caused **1,283 checkpoints, 648 lists and 7,599 queries** in 18 s. It now causes **none, 2 and 188** in 12 s; that version of the test also keeps devices from moving back to the zone.
+Without the stall the old code caused 5, 9 and 308, which is why one machine had not reproduced the failure.
 
-Repeat with an event saved only inside the zone, a wiped disk, a lost `OfferDone` and an omitting survivor.
+Each row switches off one change. With all of them, that commit had no checkpoint and about 290 queries in each case.
+
+| Change | Case | Checkpoints, queries and uploads without it |
+|---|---|---|
+| An edge does not report a replica that is behind two linked ones | Every case | 1,036–2,091; 6,650–7,934; up to 41 |
+| A repetition ends at a `Partial` answer, and gets no checkpoint | Every case | 425–536; 4,972–6,123; up to 137 |
+| A returning relay counts as linked for 3 s | Links come up over 1.5 s | 487; 4,138; 0 |
+| A device does not listen at once at a relay that has just returned | The same | 328; 3,509; 29 |
+| A replica that is behind pushes no key that it pulls | Wiped disks | 693; 7,349; 0 |
+| A comparison before the returning replica's first digest concerns only its device | A unit test; the virtual writer takes no time | No difference |
+
+The third to fifth causes were not in the list above. The fourth probably explains the 2.32 connections per device after the return.
+
+| Further change | Without | With |
+|---|---|---|
+| A draft's comparison has its own turns at the edge | Answered after 956 of 961 queued ones | Within the first 200, the test's limit |
+| It does not rely on a background round of its topic that is in flight | Fails the test's limit of two round trips | Passes |
+| Drafts, pulls and other queries take turns in the readers | Behind one job of every device | Within three jobs |
+| Changes that a peer has missed are offered beside the scan | A message saved only in the zone waits for the pass over all control events | It precedes that |
+| No repetitions while two of a topic's relays are unreachable | 161,000 of 308,000 queries of 4,419 clients in 70 s | None during the outage, on the virtual clock |
+| A scan names the invitations that its sender only forwards | 5,819 pulls when one of 9 relays restarts beside 260 users' devices; 19 round trips in the test | 369; at most 5 |
+
+## On many machines
+
+One run with 13,843 devices and 9 relays had every change but the last two rows, and waited 3 s before listening. The three windows after the return had a p99 of **463, 512 and 598 ms, from 13,763**, and the slowest
+delivery took 2.9 s, from 23. Devices had at most 2.05 connections, and members uploaded 6,900 events. The run is void for one late delivery before any fault.
+
+Relays still needed 10 to 30 s to be ready. A restart caused 85,000 pulls for 7,400 events, because a relay with some of an inbox's invitations never has its replicas' fingerprint. That led to the last row, which has not run on many machines.
+
+**Why seals lacked leases remains unproven.** No lease lapsed on the virtual clock, with or without these changes. In that run the relays got at most 102 comparisons for drafts in 5 s, beside 3,750 sends, and no more after the return
+than before it. So the return itself withdraws no lease. The storm probably made them late: an idle connection's lease is renewed 0.5 s before it expires.
+
+## What failed
+
+- **Offering the missed topics at the start of the scan.** A wiped disk then copied their messages before any control event, and counted toward quorums late. They have their own stream now.
+- **Suspending repetitions made half of them due at the return,** because a complete round from before the outage asked for a partner at once. They resume on their old schedule.
+- **Waiting 3 s after every answered probe that followed failed ones.** A device that regained its route to the other side of a partition waited once for each listener. Beside a failed relay, a message took 11 to 13 s instead of 5 to 6.
+  It now waits 2 s, once, and that case takes 2.2 to 8.2 s.
+- **Latencies of `zone-returns.toml` on one machine.** Other work made its load 40 to 370. Old and new builds both broke the ten seconds, at unrelated times, so only the counts are used here.
+
+## Limits
+
+- A message that only restarted relays have waits for their scan if its replica there has fewer events than the others.
+- Every relay is unready until it has scanned the returned ones.
+- A device that connects during the scan still compares on every path of that connection.
+- The peaks of a rolling restart and of a doubling were not measured again. They coincide with the failover and the new directory, and not with a return.
