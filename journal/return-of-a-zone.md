@@ -101,7 +101,7 @@ than before it. So the return itself withdraws no lease. The storm probably made
 
 - **Offering the missed topics at the start of the scan.** A wiped disk then copied their messages before any control event, and counted toward quorums late. They have their own stream now.
 - **Suspending repetitions made half of them due at the return,** because a complete round from before the outage asked for a partner at once. They resume on their old schedule.
-- **Waiting 3 s after every answered probe that followed failed ones.** A device that regained its route to the other side of a partition waited once for each listener. Beside a failed relay, a message took 11 to 13 s instead of 5 to 6.
+- **Waiting 3 s after every answered probe that followed failed ones.** A device that regained its route to the other side of a partition could wait once for each listener. Beside a failed relay, a message took 11 to 13 s instead of 5 to 6.
   It now waits 2 s, once, and that case takes 2.2 to 8.2 s.
 - **Latencies of `zone-returns.toml` on one machine.** Other work made its load 40 to 370. Old and new builds both broke the ten seconds, at unrelated times, so only the counts are used here.
 

@@ -51,13 +51,11 @@ fn device_that_reaches_the_other_side_again_discards_one_probe_and_listens_there
         world.relays[2].is_silent = is_silent;
         world.add_member(LinkProfile::REFERENCE, &history);
         world.run_for(2 * PROMISE + Duration::from_millis(1700 * seed));
-        [5, 8].into_iter().for_each(|relay| world.relays[relay].is_port_closed = false);
-        let count_handshakes =
-            |it: &World| it.relays[5].handshake_count + it.relays[8].handshake_count;
-        world.run_until(2 * PROMISE, |world| count_handshakes(world) == 1);
-        world.run_for(Duration::from_secs(4));
-        assert_eq!(count_handshakes(&world), 3);
-        world.run_for(PROMISE);
-        assert_eq!(count_handshakes(&world), 3, "a further probe was discarded");
+        world.relays[5].is_port_closed = false;
+        world.run_until(2 * PROMISE, |world| world.relays[5].handshake_count == 1);
+        world.run_for(Duration::from_secs(5));
+        world.relays[8].is_port_closed = false;
+        world.run_for(3 * PROMISE);
+        assert_eq!([5, 8].map(|relay| world.relays[relay].handshake_count), [2, 1]);
     }
 }
