@@ -72,7 +72,16 @@ A message to 200 devices makes 200 processes sync one disk at the same instant. 
 | 30 | 0.6, 1.1 | 1.9, 2.9 |
 | 200 | 2.3, 3.9 | 7.1, 8.7 |
 
-The relay's write budget and push interval are zero without pressure, and its path has no timer. With stores in memory, the fastest 1% of `transit` took 42.5 ms, of which the emulated link is 41.1.
+`silent-relay` with all these changes and seed 11320, once with its stores on the disk and once in memory. Other jobs shared the machine, which was 37 and 49% idle. Both checks were clean. The second row has no fsync, so it only explains the first.
+
+| ms | p50 | p99 outside the failure | `call`, `seal`, `transit`, `socket`, `apply` at p50 | Their means in the slowest 1% |
+|---|---|---|---|---|
+| Disk | 54.8 | **91** | 0.1, 2.3, 45.3, 0.6, 3.7 | 0.4, 5.9, 80.1, 6.2, 12.2 |
+| Memory | 46.6 | 65 | 0.1, 1.1, 43.3, 0.7, 0.4 | 0.2, 2.0, 70.0, 2.4, 0.8 |
+
+The slowest 1% coincide with other large messages. The sends from 65 ms before to 15 ms after theirs had 545 recipients, against 264 for all deliveries. The relays share the cores and the disk with those recipients.
+
+The relay's write budget and push interval are negligible without pressure, and its path has no timer. With stores in memory, the fastest 1% of `transit` took 42.5 ms, of which the emulated link is 41.1.
 Pushing in parallel to the relay's fsync [was tried before](scale-out.md#pushing-in-parallel-to-the-fsync), and not again.
 
 Three alternating runs on the shared machine, with 43 to 50 devices and seeds 11303 to 11305, had a `seal` p99 of 17, 31 and 16 ms before the changes, and 6, 13 and 14 after. The load average was 38 to 264, so they establish no gain.
