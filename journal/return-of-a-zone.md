@@ -101,13 +101,13 @@ than before it. So the return itself withdraws no lease. The storm probably made
 
 - **Offering the missed topics at the start of the scan.** A wiped disk then copied their messages before any control event, and counted toward quorums late. They have their own stream now.
 - **Suspending repetitions made half of them due at the return,** because a complete round from before the outage asked for a partner at once. They resume on their old schedule.
-- **Waiting 3 s after every answered probe that followed failed ones.** A device that regained its route to the other side of a partition could wait once for each listener. Beside a failed relay, a message took 11 to 13 s instead of 5 to 6.
-  It now waits 2 s, once, and that case takes 2.2 to 8.2 s.
+- **Waiting 3 s after every answered probe that followed failed ones.** A device that regained its route to the other side of a partition could wait once for each listener. It now waits 2 s, once, which is still a cost.
+  Beside a failed relay, a message took 0.3 to 11.6 s without any wait, 4.2 to 13.3 s with the first version, and 2.2 to 8.2 s in three runs of the second. The phase of the probes decides most of that.
 - **Latencies of `zone-returns.toml` on one machine.** Other work made its load 40 to 370. Old and new builds both broke the ten seconds, at unrelated times, so only the counts are used here.
 
 ## Limits
 
 - A message that only restarted relays have waits for their scan if its replica there has fewer events than the others.
-- Every relay is unready until it has scanned the returned ones.
+- Every relay is unready until it has scanned the returned ones, and two of those make every answer `Partial`, in any partition. Among 120 relays with flapping links, that can be the usual state.
 - A device that connects during the scan still compares on every path of that connection.
 - The peaks of a rolling restart and of a doubling were not measured again. They coincide with the failover and the new directory, and not with a return.
