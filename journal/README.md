@@ -76,6 +76,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [index-space.md](index-space.md): The space that the relay's index needs
 - [invitations-in-key-events.md](invitations-in-key-events.md): Invitations inside key events
 - [join-storms.md](join-storms.md): Why joins are slower than at `9a82dee`
+- [lagging-edges.md](lagging-edges.md): Downloads behind a lagging edge
 - [late-messages.md](late-messages.md): Marking late messages
 - [leases.md](leases.md): Leases instead of a round before each send
 - [link-bytes.md](link-bytes.md): Bytes per message under churn and in a partition
