@@ -14,7 +14,7 @@ and started as soon as the outbox waited for a lookup.
 |---|---|---|
 | Before | 3.7 s | 30 late |
 | The review waits whenever the outbox has entries, until the device's general work timer ends | 3.3 s. That timer still discarded rounds. | Clean |
-| **It has its own timer of 8 s, and also waits for a batch** | Not measured | Three runs on a saturated machine failed. Two named only deliveries after the heal; the third was cut short. |
+| **It has its own timer of 8 s, and also waits for a batch** | Not measured | Clean on 14 shared cores. Saturated runs are late after the heal. |
 
 The timer bounds what a slow lookup adds to a cutoff, and further changes extend it to 32 s. Another admin's device does not wait for it. `Device::add_members` now also starts its round
 beside the lookups. The simulator makes those two calls in sequence, which took up to 6.5 s; the gain of the overlap was not measured.
@@ -26,11 +26,20 @@ A grant still takes 6.6 s if the lease from before the partition ends during its
 
 ## The heal without spare CPU time
 
-Two runs with 144 devices were on time after the heal. In those above, whose relay threads waited for a core seven to ten times as long as they ran, deliveries then took up to 25 s. I did not run the earlier code at that load.
+Three runs with 144 devices were on time after the heal. In others, whose relay threads waited for a core seven to ten times as long as they ran, deliveries then took up to 25 s. I did not run the earlier code at that load.
 In the 15 s after one such heal, about 80 pairs of a device and a group requested keys, once a second and on every connection. Those 3,300 broadcasts became 182,000 frames to devices:
-70 of the 90 MB that they received. Late answers cause more requests, and the devices meanwhile double their connections. **This is not fixed**, and it grows with the joiners times the members.
+70 of the 90 MB that they received. Late answers cause more requests, and the devices meanwhile double their connections. That grows with the joiners times the members.
 
-An edge limits broadcasts to one per second and topic only while its uplink is congested. Doing so in any overload is the first thing to try. It could also starve a needed request, so it needs an idle machine to compare.
+An edge limited broadcasts to one per second and topic only while its uplink was congested. It now does so in any overload. Each pair below ran side by side, on five pinned cores each that other work
+also used, with the optimized test profile:
+
+| Seed | Worst window's p99 before and after, s | Late deliveries | Bytes per message |
+|---|---|---|---|
+| 11545 | 19.4, 10.4 | 5,359, 2,320 | 10,462, 5,173 |
+| 11546 | 9.0, 7.6 | 932, 1 | 5,943, 5,204 |
+| 11547 | 16.6, 14.0 | 3,193, 2,688 | 7,531, 5,762 |
+
+So a heal on a starved machine is still late. A requester now competes with the topic's others for that one broadcast while the overload lasts.
 
 ## Keys
 

@@ -23,7 +23,7 @@ use crate::refusal::OVERLOADED;
 
 /// Waiting for more than one full TLS record saves little.
 const COALESCING_LENGTH: usize = 32 << 10;
-/// The broadcasts per second and topic that are passed on while the uplink is congested.
+/// The broadcasts per second and topic that are passed on in an overload or on a congested uplink.
 const CONGESTED_BROADCAST_RATE: NonZeroU32 = NonZeroU32::MIN;
 /// Those that auditors get, which exceeds the rate of one requester. An auditor's edge delivers
 /// them too, and a few requesters would otherwise fill a narrow link with the second copies.
@@ -342,8 +342,10 @@ impl Shard {
     /// answering a key request.
     pub(super) fn deliver_broadcast(&mut self, topic: &Topic, payload: Bytes, now: Time) {
         let Some(state) = self.topics.get_mut(topic) else { return };
-        // Every device that waits for a page of keys asks all members for them.
-        let is_congested = self.page_queue.is_active() || self.live_delay > Some(Duration::ZERO);
+        // Every device that waits for keys asks all members for them, and again while the answer is late.
+        let is_congested = self.page_queue.is_active()
+            || self.live_delay > Some(Duration::ZERO)
+            || self.context.load.is_overloaded(now);
         if is_congested && !state.broadcast_limit.try_consume(CONGESTED_BROADCAST_RATE, now) {
             return;
         }

@@ -152,6 +152,25 @@ fn overloaded_relay_makes_requests_wait_says_so_and_refuses_none() {
 }
 
 #[test]
+fn overloaded_relay_passes_on_few_broadcasts_of_a_topic_until_it_recovers() {
+    let (mut cluster, group, listener) = start_join_storm(1);
+    let (topic, sender) = (group.topic, cluster.connect_device(1));
+    cluster.devices[listener].subscribe_to_topic(topic, SubscriptionMode::Deliver);
+    let mut count_broadcasts = |wait_seconds| {
+        cluster.run_seconds(wait_seconds);
+        for index in 0..10 {
+            cluster.devices[sender]
+                .send_frame(&DeviceFrame::Broadcast { topic, payload: vec![index].into() });
+        }
+        cluster.run_seconds(1);
+        std::mem::take(&mut cluster.devices[listener].broadcasts).len()
+    };
+    let overloaded_count = count_broadcasts(1);
+    assert!((1..=3).contains(&overloaded_count), "{overloaded_count} broadcasts");
+    assert_eq!(count_broadcasts(30), 10);
+}
+
+#[test]
 fn established_device_passes_the_joining_ones() {
     let (mut cluster, group, established) = start_join_storm(2);
     let removal =
