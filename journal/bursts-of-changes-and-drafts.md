@@ -81,6 +81,9 @@ sooner, but the slowest takes 33 s instead of 21 s, because each burst is newer 
 **The scenario still fails.** Several slow senders upload drafts at a steady rate above a slow downlink, and only the sender's class could tell those from new messages. The late deliveries
 that the reports name are old messages, up to 3 s late; in two seeds they end a backlog of 128 s.
 
+**A regression that a review found.** With 150 messages every 15 s, which the link carries in 6.5 s, three of five runs on real processes had a delivery above 10 s, and none before. The device now closes the
+edge only while over two thirds of the recently named events are missing. One of five runs then reached 10.1 s, and the others 7.9 to 10.0 s, against 9.3 s at first. The figures above precede that condition.
+
 A held reply does not fetch its parent if that is among the announced events that are queued. Fetching it anyway gave 15, 101, 59 and 241 in the second row, and 0, 534, 266 and 1,401 in the third,
 at a higher load. No simulation showed a difference, so I dropped it.
 

@@ -122,6 +122,12 @@ impl Streams {
         !self.new_announcements.is_empty()
     }
 
+    /// Returns whether over two thirds of the events that have recently been named have not arrived.
+    pub fn lacks_most_events(&self) -> bool {
+        let missing = self.events.values().filter(|it| matches!(it, EventState::Announced(_)));
+        3 * missing.count() > 2 * self.events.len()
+    }
+
     pub fn get_deadline(&self) -> Option<Time> {
         let naming_deadline = self.naming_deadlines.front().map(|(time, _)| *time);
         naming_deadline
@@ -209,5 +215,29 @@ impl Streams {
         self.announced_count -= announcement.ids.len();
         let ids = store.filter_unknown(announcement.ids)?;
         Ok((!ids.is_empty()).then_some(Announcement { ids, ..announcement }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hoska_wire::{Class, EventId, Header, Seal};
+
+    use super::*;
+
+    #[test]
+    fn most_events_are_missing_until_a_third_has_arrived() {
+        let (topic, seal) = (Topic([1; 32]), Seal::Member { key_id: EventId([2; 32]) });
+        let (class, dependencies) = (Class::Message, Vec::new());
+        let header = Header { topic, class, epoch: 1, seal, dependencies, nonce: [0; 24] };
+        let events =
+            Vec::from_iter((0..9).map(|it| Envelope::assemble(&header, &[it; 100]).unwrap()));
+        let (mut streams, [edge, standby]) = (Streams::default(), [0, 1].map(ConnectionId));
+        assert!(!streams.lacks_most_events());
+        let ids = events.iter().map(|event| event.id().to_short()).collect();
+        streams.record_announcement(standby, topic, ids, Time::ZERO);
+        for (count, expected) in [(2, true), (3, false)] {
+            streams.record_arrivals(edge, &events[..count], |_| Connections::new(), Time::ZERO);
+            assert_eq!(streams.lacks_most_events(), expected, "{count} of 9 have arrived");
+        }
     }
 }

@@ -28,7 +28,9 @@ impl Client {
             let Some(link) = self.links.get(connection) else { continue };
             let has_oversized_pages = link.has_slowed_down(now)
                 && self.reconciler.count_requested_bytes(connection) > MAX_SLOW_REQUEST_LENGTH;
-            if has_oversized_pages || link.has_live_burst(now) {
+            // The rest of a shorter burst arrives sooner than a new connection and its rounds supply it.
+            let has_long_burst = link.has_live_burst(now) && self.streams.lacks_most_events();
+            if has_oversized_pages || has_long_burst {
                 self.replace_connection(connection, now);
             }
         }
