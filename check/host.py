@@ -118,9 +118,13 @@ class Host:
             for recorder in recorders:
                 recorder.record_snapshot("audit")
 
-    def run_settlement(self) -> None:
-        """Let the devices converge, then give each one all the ciphertext of its host."""
+    def run_settlement(self, wait_for_hosts: Callable[[], None] = lambda: None) -> None:
+        """Let the devices converge, then give each one all the ciphertext of its host.
+
+        `wait_for_hosts` returns once the devices of every host run.
+        """
         with self._run_devices(SETTLING_ROLES) as recorders:
+            wait_for_hosts()
             time.sleep(SETTLE_DURATION_S)
             for recorder in recorders:
                 recorder.record_snapshot("settled")

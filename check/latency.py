@@ -100,7 +100,7 @@ class Reachability:
         return self.list_quorum_outages(device) + self._recoveries
 
     def list_holds(self, device: Device, group_id: str) -> list[Interval]:
-        """Return when the group's setting keeps the drafts of `device` queued."""
+        """Return when the group's setting keeps the drafts and additions of `device` queued."""
         return self.list_quorum_excuses(device) if group_id in self._holding_ids else []
 
     def list_partitions(self, source: Device, recipient: Device) -> list[Interval]:
@@ -241,8 +241,7 @@ def measure_changes(history: History) -> Iterator[tuple[Change, float]]:
         admin = history.devices[change.line["device"]]
         excused = reachability.list_relay_outages(admin, 1) + reachability.list_outages(admin)
         if change.line["action"] == "add":
-            # docs/api.md: an addition stays queued until a sync, which needs a quorum.
-            excused += reachability.list_quorum_excuses(admin)
+            excused += reachability.list_holds(admin, change.line["group_id"])
         seal_time = applications[admin.name, event_id][0].time
         start, end = find_longest_gap(change.line["time"], seal_time, excused)
         yield change, end - start

@@ -43,10 +43,15 @@ def serve_host(host: Host, connection: Connection, send_interval_s: float, seed:
         for step in iter(connection.recv, "stop"):
             steps[step]()
             connection.send(None)
-    for phase in (host.run_audit, host.run_settlement):
+
+    def wait_for_hosts() -> None:
         connection.send(None)
         connection.recv()
-        phase()
+
+    wait_for_hosts()
+    host.run_audit()
+    wait_for_hosts()
+    host.run_settlement(wait_for_hosts)
     connection.send(None)
 
 
@@ -213,6 +218,7 @@ def finish_run(network: Network, hosts: HostProcesses) -> None:
     hosts.run_step("audit")
     for relay in absent_relays:
         relay.start_process()
+    hosts.run_step("start")
     hosts.run_step("settle")
     network.record_readiness()
 

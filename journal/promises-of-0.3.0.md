@@ -82,7 +82,7 @@ A rule is one of `check/`. "Old" is the checker in `tests/reproductions/history/
 ## Runs
 
 All were `zones` on a shared 32-core virtual machine, with release builds without LTO, at load averages of 30 to 270. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
-Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs 6 and 7 three. Runs 3 to 5 had browsers.
+Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs 6 to 8 three. Runs 3 to 5 and 8 had browsers.
 
 | Run | Product | Saved; deliveries | Longest delivery; save | Violations | Cause |
 |---|---|---|---|---|---|
@@ -95,11 +95,15 @@ Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs
 | | | | | 20 of `hold` | **Checker:** it took full relays for a missing quorum, although they still answer reads. |
 | 5 | 5932f427 | 25,879; 378,906 | 8.8 s; 5.3 s | None | |
 | 6, with 15 relays | 6dcbb0fb | 15,695; 246,910 | 8.4 s; 5.0 s | None | |
-| 7 | 6dcbb0fb | 15,546; 245,335 | 7.6 s; 7.7 s | 1 of `saving` | **Checker:** an addition stayed queued for 13.1 s on the side without a quorum. `docs/api.md` lets it wait for a sync, so the check's own limit now needs a quorum. |
+| 7 | 6dcbb0fb | 15,546; 245,335 | 7.6 s; 7.7 s | 1 of `saving` | **Product, against the check's own limit:** an addition stayed queued for 13.1 s. See below. |
+| 8 | 913610fa | 16,462; 250,271 | 5.3 s; 4.2 s | 1 of `no-loss` | **Harness:** the browsers took so long to restart that one saved its last message during a native device's snapshot. That device showed it 0.1 s later. The hosts now start to settle together. |
 
 **Replacing a relay while a zone is down suspends quorums for 10 s.** In runs 2 and 3, a removal stayed pending for 11.5 and 10.8 s after the new directory was published, and in run 2 about 100 messages were `sealed_unsynced`.
 A new relay's partitions have only three other live replicas, so it recovers by the timeout that `docs/relays.md` states, and no quorum exists without it. The ten seconds for becoming binding are the check's own limit,
 so the rule now excuses that timeout, after a publish in an outage only. Nothing was lost or mislabelled.
+
+**An addition can take over ten seconds at the start of a partition.** In run 7, an admin on the side without a quorum added a guest 0.1 s after the cut, and another 8 s later. Both were sealed after 13.1 s.
+The cause is not traced; a slow revocation lookup keeps an addition queued. No document gives a limit. 913610fa excused additions without a quorum, which a review found too weak, because the product does seal them. It is reverted.
 
 **The margin is smallest around a partition.** The deliveries of 8.4 and 8.8 s were the history for a device that was linked during one. The save of 7.7 s was a draft on the side without a quorum,
 which was sealed together with its admin's queued additions.

@@ -193,13 +193,6 @@ class ExtendedRuleTest(RecordTest):
         self.find_line("fault", description="partition")["sides"][0]["lacks_quorum"] = True
         self.assertEqual(self.list_violations("saving") + self.list_violations("ten-seconds"), [])
 
-    def test_addition_may_stay_queued_only_without_a_quorum(self) -> None:
-        self.find_line("feed", device="admin", event_id="add")["time"] = 221
-        self.append_partition(190, 220, ([0], 4), ([1], 8))
-        self.assert_violation("saving", "change add stayed queued for 21.0 s")
-        self.find_line("fault", description="partition")["sides"][0]["lacks_quorum"] = True
-        self.assertEqual(self.list_violations("saving"), [])
-
     def test_saved_message_of_a_removed_member_is_marked(self) -> None:
         self.find_group("linker")["messages"][1]["after_removal"] = True
         self.assert_violation("marks", "reply of guest is marked")
