@@ -2,7 +2,10 @@
 
 All runs were on a shared 32-core machine at a load average of 40 to 350, without LTO and with stores on tmpfs. **Each figure is one run.** A temporary log named the caller of
 each key, and each frame. With about four cores, the 730 devices of `membership-burst-partition` did not converge within 35 s of the heal, before or after these changes.
-So I traced it with 144 devices and the same 200 changes, and have no valid run of either large burst.
+So I traced it with 144 devices and the same 200 changes.
+
+The full scenarios later ran once with seed 11548 on a quieter machine, 37 to 45% idle on average, before the limit on broadcasts below. `membership-burst-large` was clean, with at most 6.4 s,
+but made 288 keys, 1.44 per change. **`membership-burst-partition` failed**: 232 keys, but 22,600 late deliveries, and up to 34 s around the heal. None was missing.
 
 ## Additions in a partition
 
