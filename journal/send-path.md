@@ -87,6 +87,13 @@ Pushing in parallel to the relay's fsync [was tried before](scale-out.md#pushing
 Three alternating runs on the shared machine, with 43 to 50 devices and seeds 11303 to 11305, had a `seal` p99 of 17, 31 and 16 ms before the changes, and 6, 13 and 14 after. The load average was 38 to 264, so they establish no gain.
 Their `call` had a p50 of 1.3, 1.2 and 1.2 ms, and then 0.1 each time.
 
+Five alternating runs of `silent-relay`, all clean, could not compare the builds either. Old is `6371146b`. **The new build was worse in both pairs,** each time on a busier machine, so a regression is not excluded.
+
+| Seed | 11321, old | New | 11322, old | New | 11323, old |
+|---|---|---|---|---|---|
+| Load average before; idle share | 12; 60% | 97; 34% | 81; 3% | 110; 0% | 124; 0% |
+| p50; p99 outside the failure, ms | 55; 71 | 56; 133 | 69; 108 | 82; 162 | 82; 193 |
+
 ## Both relays of a device
 
 On the virtual clock, with 12 relays and the reference link (`sync_client/takeover.rs`, and a sweep of 56 phases):
