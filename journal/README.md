@@ -123,6 +123,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [retention.md](retention.md): Retention
 - [return-of-a-zone.md](return-of-a-zone.md): The return of a zone
 - [review-of-deployment-and-overload.md](review-of-deployment-and-overload.md): Review of enrollment, the locked store, corrections and overload handling
+- [review-of-returning-relays-and-the-write-path.md](review-of-returning-relays-and-the-write-path.md): Review of returning relays, bursts and the write path
 - [rotation-staggering.md](rotation-staggering.md): Staggering rotations in hot groups
 - [rules-without-every-relay.md](rules-without-every-relay.md): What cannot hold without a rule over every relay
 - [saturated-networks.md](saturated-networks.md): Degrading in proportion on a saturated network

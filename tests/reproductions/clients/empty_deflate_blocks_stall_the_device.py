@@ -1,4 +1,4 @@
-"""A file with millions of empty Deflate blocks blocks all other work of the device that sends it."""
+"""A file with millions of empty Deflate blocks stalls the device that sends it."""
 
 import subprocess
 import time
