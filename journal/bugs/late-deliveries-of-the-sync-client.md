@@ -12,7 +12,7 @@ Rows K60, K62, K63, K64, K65, K66, K71, K72 and K73, rank 2. Status: partly fixe
 | K64 | If only the device's packets are lost, one more heartbeat arrives on each connection, so it noticed after 13 s. | The same ping, which needs both directions | `regressions/only-relay-damages-an-unsaved-event` |
 | K62 | The only copy was on a home that both connections reported as unreachable, and the device did not dial it. | After 3 s it dials such a home every 6 s, if it is connected to another home of that group. | `regressions/member-carries-an-event-from-a-cut-home` |
 | K60 | A relay corrupted fragments, and the device downloaded the same 64 KB from it again and again. A late offer repeated a finished download. | A download that has failed has one supplier, which is disconnected if it fails again. Late offers are withdrawn. | `known-failures/late-behind-a-corrupting-relay-on-2g`, still late with 1 of 24 seeds, because finding the supplier costs two downloads |
-| K60 | The introductions in four members' key requests filled a 30 kbit/s link. | Attempts that repeat their responders have none. | `regressions/late-key-on-a-narrow-link` |
+| K60 | The introductions in four members' key requests filled a 30 kbit/s link. | Attempts that repeat their responders have none. | `known-failures/late-key-on-a-narrow-link`, which is [still late](key-requests-fill-a-narrow-link.md) with 6 of 300 seeds |
 
 **Cost.** An idle device uses 208 KB per hour instead of 110, and 164 instead of 23 in low-power mode, whose radio no longer sleeps. No device can
 notice a dead connection within ten seconds without traffic that often. The traffic test's limits rose accordingly, and `leaving_low_power_mode_checks_the_connections_at_once` no longer requires a late delivery.
