@@ -81,8 +81,8 @@ A rule is one of `check/`. "Old" is the checker in `tests/reproductions/history/
 
 ## Runs
 
-All were `zones` on a shared 32-core virtual machine, with release builds without LTO, at load averages of 30 to 270. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
-Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs 6 to 8 three. Runs 3 to 5 and 8 had browsers.
+All were `zones` on a shared 32-core virtual machine, with release builds (without LTO up to run 10), at load averages of 20 to 270. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
+Runs 2 and 3 had two messages per second and device, runs 6 to 9 three, and the others five. Runs 3 to 5 and 8 to 10 had browsers.
 
 | Run | Product | Saved; deliveries | Longest delivery; save | Violations | Cause |
 |---|---|---|---|---|---|
@@ -97,6 +97,12 @@ Runs 2 and 3 had two messages per second and device, runs 4 and 5 five, and runs
 | 6, with 15 relays | 6dcbb0fb | 15,695; 246,910 | 8.4 s; 5.0 s | None | |
 | 7 | 6dcbb0fb | 15,546; 245,335 | 7.6 s; 7.7 s | 1 of `saving` | **Product, against the check's own limit:** an addition stayed queued for 13.1 s. See below. |
 | 8 | 913610fa | 16,462; 250,271 | 5.3 s; 4.2 s | 1 of `no-loss` | **Harness:** the browsers took so long to restart that one saved its last message during a native device's snapshot. That device showed it 0.1 s later. The hosts now start to settle together. |
+| 9, run 8 with that fix | 913610fa | 16,071; 234,096 | 6.2 s; 6.0 s | None | |
+| 10 | fc2546ce, the last change of the product | 23,815; 352,359 | 4.4 s; 4.3 s | None | |
+| 11 | fc2546ce | 22,176; 339,920 | 7.0 s; 6.2 s | None | |
+
+Every saved message that a device lacked at the end has a reason, except the one of run 8. Nearly all are under a key without that user, or absent from a revoked device.
+In run 9, two guests lacked nine sends each that were made after their removal was requested, while the relays were full.
 
 **Replacing a relay while a zone is down suspends quorums for 10 s.** In runs 2 and 3, a removal stayed pending for 11.5 and 10.8 s after the new directory was published, and in run 2 about 100 messages were `sealed_unsynced`.
 A new relay's partitions have only three other live replicas, so it recovers by the timeout that `docs/relays.md` states, and no quorum exists without it. The ten seconds for becoming binding are the check's own limit,
@@ -108,7 +114,7 @@ The cause is not traced; a slow revocation lookup keeps an addition queued. No d
 **The margin is smallest around a partition.** The deliveries of 8.4 and 8.8 s were the history for a device that was linked during one. The save of 7.7 s was a draft on the side without a quorum,
 which was sealed together with its admin's queued additions.
 
-**An undone retraction depends on timing.** It occurred in runs 2, 6 and 7, when a partition healed, and in no run with browsers. The report counts it, and `coverage` does not require it.
+**An undone retraction depends on timing.** It occurred in runs 2, 6, 7 and 11 (in run 2 when the partition healed), and in no run with browsers. The report counts it, and `coverage` does not require it.
 
 **Slow saves after a backlog were partly the recorder's.** It polls operations one by one. In run 4, a browser's messages reached their recipients 1.1 s after a dead zone, and were seen as saved after 8.0 s.
 The recorder now also lists the unsaved operations twice a second. An earlier, untraced save of 14.6 s at a load of 250 fits this cause, but its record is gone, so that is a guess.
