@@ -118,3 +118,26 @@ which was sealed together with its admin's queued additions.
 
 **Slow saves after a backlog were partly the recorder's.** It polls operations one by one. In run 4, a browser's messages reached their recipients 1.1 s after a dead zone, and were seen as saved after 8.0 s.
 The recorder now also lists the unsaved operations twice a second. An earlier, untraced save of 14.6 s at a load of 250 fits this cause, but its record is gone, so that is a guess.
+
+## Review of the exemptions
+
+A model that wrote none of it read the changes of `check/` from `0b30a5ae` to `92ae9fcf`, and ran its 90 unit tests. It built nothing, and found no record of a run to verify again.
+
+**"The history is clean" depends on one exemption that no promise supports:** the 10 s after a relay is added while a zone is down. Runs 2 and 3 failed `quorum`, the product did not change, and the rule did.
+The mechanism is a fixed timeout, so runs 10 and 11 probably needed it too. It touches only time limits. No rule about loss, confidentiality, order or convergence has it.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| 10 s after a relay is added in an outage | **A limit of the product** | The timeout in `docs/relays.md` describes the implementation, while `docs/operations.md` said that quorums survive a lost zone and that changes can be made under load. For `quorum`, it relaxes only the check's own limit. But `list_holds` also passes it to `ten-seconds` and `saving` in the holding group, whose senders reach eight or more relays. It covers every partition, and the limit starts again after it, so a wait of 20 s passes, or 30 s if it began before the publish. |
+| Held drafts without a quorum | Follows from a promise | `docs/api.md` says that `hold` keeps drafts and additions queued. Only that group is excused, only until the save, and `hold` checks the other direction. |
+| Applicants | Follows from a promise | The ten seconds are for a connected device, and only the link's admin can issue the credential. Only that admin's outages are excused. The excuse ends at the first create event, which is slightly after the credential. The approval by an automatic link is not timed, and no promise limits it. |
+| Refusals for a retracted target | Supported, but too wide | The API documents the refusal of a reply to an *erased* message; that of a correction was undocumented until this review. The rule accepts any earlier *request* to retract, even a refused one, with any 403 or 409. It also excuses a reply that was accepted and failed later, which no promise does. It should require a refused call and an applied retraction. |
+| Relays are killed at one moment | As strict | `receipts` is unchanged, and the fault now matches the recorded interval. Runs 4 and 5 are both reported. |
+| Full relays are a quorum for `hold` | Follows from a promise | Full relays refuse writes and answer reads. An unsynced seal still fails, as does a save or a binding exclusion. |
+| Settlement starts together | As strict for every promise | Early hosts get longer before the snapshot, but `ten-seconds` times each delivery by itself. Runs 8 and 9 have the same workload. |
+| The list of unsaved operations bounds a save | As strict | The time is taken after the read, so it is an upper bound, and the operation must still be seen as `saved`. The list has up to 10,000 entries, far above any backlog. An earlier time makes `marks` and `no-loss` stricter. |
+| The base fixture has one violation of `coverage` | As strict | It has no correction, so that violation is certain, and a second one fails the count. The extended fixture has none. |
+| `4caab141` moves `late-key-on-a-narrow-link` to `known-failures` | **Weaker** | A failing test's limit rose by 10 s, although the ten seconds are a maximum and the simulator already allows for a backlog. Seed and steps are unchanged, and the bug is recorded as open. It is a broken promise, and no test now protects the partial fix. |
+| `ed25ccb8` removes `should_panic` | Stricter | The body, the four seeds and the 10 s are unchanged, and must now pass. It covers one burst; `slow-link-drafts` still fails. |
+
+Two failures were never fixed, so the later clean runs do not answer them. Run 7's addition of 13.1 s is untraced. After run 2's late deliveries, the stores moved to tmpfs, so no clean run of `zones` has had a real fsync.
