@@ -54,7 +54,7 @@ Three relays were paused for 12 s, at 13, 17 and 40 s. It cost 109 core-hours, o
 The reports of unreachable relays were one cause, and I was wrong to take them for the only one. Three others remain, and this run cannot rank them.
 
 1. **One late report makes every relay unready.** A relay that is reachable and has not reported counts as missing in all partitions, and not only in those that it is a candidate of (`collect_evidence` in `catch_up.rs`).
-   From the second pause on, nearly all relays were catching up on all their 51 partitions in 24 of 30 samples. With two such relays anywhere, every answer is `Partial`, and a storeless client has joined only once it has caught up.
+   From the second pause on, nearly all relays were catching up on all their 51 partitions in 25 of 30 samples. With two such relays anywhere, every answer is `Partial`, and a storeless client has joined only once it has caught up.
    The chance of that grows with the number of relays. I did not count the answers, so that last step is inferred. The rule is evidence for a promise, so it needs a design and not a threshold.
 2. **A slow relay attracts the devices that it has just lost.** About 16 machines were 85 to 94% busy, with 10 to 32% steal, and two of the three paused relays were among them. They kept losing links and connections.
    The other relays filled their 20,000 descriptors, so only those 16 had room. Each made 270 to 930 handshakes per second, against 65 elsewhere, and stayed saturated. The test leaves 6% of the descriptors spare, which no operator should.
