@@ -8,7 +8,9 @@ One machine holds 2,000 device processes or 9,000 sync clients, has no real netw
 2. Do 1.1M sync clients join 120 relays while relays are paused, now that [reports share writes](unreachable-reports.md), and do those then carry 60,000 messages/s?
 3. Does the fleet of 110,000 device processes meet T1 and T12, with a real power loss in the same run?
 
-All machines are AMD EPYC virtual machines that differ in speed, and whose network is a tunnel in user space. Builds have thin LTO, and each figure is from one run.
+**All three runs are void.** Nine relays withstand the loss and return of a zone, 72 do not, and 120 are not joined.
+
+All machines are virtual machines that differ in speed, and whose network is a tunnel in user space. Builds have thin LTO, and each figure is from one run.
 Device stores are on the root disk. The relay that loses power is on a volume that then drops its unsynced writes, and is in the zone that is cut off later.
 
 ## An eighth of the fleet
@@ -26,7 +28,7 @@ They started over 60 s, and all had joined 2 s later. It cost 34 core-hours.
 | 80–130 s | The relays of one zone are cut off | 1,130, 504, 487, 512, 446 | 5.7 s | 13.1 s |
 | 130–160 s | They return | 463, 512, 598 | 2.9 s | 23.3 s |
 
-- **The return of a zone is fixed.** Its first window had a p99 of 13,763 ms before. Some relay is still unready for 25 s.
+- **The return of a zone is fixed at this size.** Its first window had a p99 of 13,763 ms before. Some relay is still unready for 25 s.
 - Devices had at most 2.05 connections, and no seal lacked evidence.
 - **46 of 119,625 sends reported an error,** against 1.8% before. All were `relay is overloaded`, 44 of them when the zone was cut off. The earlier ones were no refusals, but a text of the device itself, which `32c950ce` removed.
 - The p50 was 115 ms and the p99 664 ms. The p50 was 80 ms before. The hosts took 21% of the device machines' time instead of 12%, and the network's own round trip was 18 ms instead of 11.
@@ -61,3 +63,81 @@ The reports of unreachable relays were one cause, and I was wrong to take them f
 3. **The client machines were saturated** from 30 s on, which lengthens every round trip and deadline.
 
 A next attempt needs the first one fixed, and a third more relays or descriptors. It should also count answers by completeness.
+
+## The whole fleet
+
+`fc2546ce`, seed 11130: 110,734 devices on 184 machines of 8 cores, and 72 relays on machines of 4. It cost 281 core-hours, of which 115 went to starting the machines.
+
+**It differs from T1's load:** 3,600 messages and 882,000 scheduled deliveries per second instead of 6,000 and 1.4M, 160 s instead of 300, and 72 relays instead of 12. The devices started over 75 s instead of 60.
+The rate gives a device machine's core as many deliveries as in the pilot. At that rate, 50% of the senders are idle.
+
+**The run is void, and meets neither T1 nor T12.** All devices had joined within 10 s of the last start. At the end, 15 s after the last send, 1,093,538 of 141.1M deliveries were missing, and 6.3M had been late.
+Of the missing ones, 1,007,924 belong to 4,888 sends that were neither saved nor refused yet. 72,507 belong to saved sends. The backlog had not drained, so the run cannot show whether those would have arrived.
+Also, 13 member lists still differed from the expected ones, and 49 operations failed, such as sends to a group that a new member did not list yet.
+
+| Time | Fault | p50 of each 10 s, in ms | p99, in s | Missing at the end |
+|---|---|---|---|---|
+| 0–30 s | None | 117, 108, 102 | 1.2, 2.1, 1.8 | 208 |
+| 30–50 s | One relay is silent for 15 s | 109, 103 | 2.7, 1.8 | 3,620 |
+| 50–90 s | One relay loses power at 55 s, and restarts 5 s later | 103, 110, 114, 120 | 2.8, 3.3, 3.9, 4.7 | 10,637 |
+| 90–130 s | The 24 relays of one zone are cut off | 256, 242, 246, 229 | 37, then infinite | 498,236 |
+| 130–160 s | They return | 487, 252, 217 | Infinite | 580,837 |
+
+The cut and the return each took up to 5 s to reach all machines. The hosts took 19% of the device machines' time, and over 40% on 13 of them. The network's own round trip was 23 ms at p50.
+A delivery cost a device 755 µs of CPU, and its PSS was 4.4 MiB at p50 and 6.9 at p99.
+
+### Before the zone is cut off
+
+These are sampled deliveries of the first 88 s, so they exclude the missing ones. Twelve sends were refused as overloaded, and 29 sealed without evidence.
+
+| Stage, in ms | Limit | p50 | p90 | p99 | Mean in the slowest 1% |
+|---|---|---|---|---|---|
+| `call` | 0 | 0.2 | 3.2 | 42 | 670 |
+| `seal` | 0.6 | 5.2 | 47 | 1,117 | 5,639 |
+| `transit` | 45 | 88 | 168 | 696 | 7,443 |
+| `socket` | 0 | 0.3 | 6.7 | 146 | 641 |
+| `apply` | 0.7 | 2.2 | 19 | 545 | 889 |
+| **Send-to-apply** | **46** | **108** | 311 | **2,406** | 15,282 |
+
+| Both devices are on machines with an fsync p99 of at most | Machines | Their steal | Samples | p50 | p90 | p99 | Over 10 s |
+|---|---|---|---|---|---|---|---|
+| 10 ms | 50 | 9% | 21,561 | 89 | 151 | 322 | 0 |
+| 20 ms | 93 | 12% | 72,151 | 93 | 160 | 328 | 0 |
+| 100 ms | 159 | 16% | 208,040 | 101 | 184 | 427 | 0 |
+| Any | 184 | 19% | 276,775 | 108 | 311 | 2,406 | 503 |
+
+- **The tail is that of 25 slow machines.** This selection was made afterwards, so it explains the miss and is no result. Even the best machines miss T1's 150 ms.
+- **A device in 120 groups does not keep up on such a machine, and then hardly seals.** Such devices are in 2.4% of the samples and in 381 of the 503 late ones. The slowest seals took 146 to 158 s, on machines with 56 and 66% steal
+  and an fsync p99 of 0.5 and 1.1 s. They began before any fault. What those drafts waited for was not traced.
+- The silent relay and the power loss do not stand out, but the p99 grows throughout. All relays were unready for about 30 s from the end of the pause, as [among 120](#120-relays).
+
+### The zone
+
+| For each relay, those cut off included, per second | Before | 25 s after the cut | 15 s after the return | 40 s after it |
+|---|---|---|---|---|
+| Deliveries | 12,500 | 9,200 | 19,200 | 350, after the last send |
+| Comparisons for drafts | 0.8 | 282 | 24 | 14 |
+| All queries | 87 | 1,211 | 752 | 2,716 |
+| Checkpoints | 6 | 270 | 273 | 448 |
+| Uploaded repairs | 0 | 0 | 1,552 | 61 |
+| Refusals | 0 | 224 | 85 | 803 |
+| Overloaded | 3% | All that remained | 99% | 100% |
+
+In the sample, 15% of the deliveries took over 10 s while the zone was down, and `seal` was the largest stage in 92% of those. 7,877 seals lacked evidence, and 21,645 sends reported an error, nearly all `relay is overloaded`.
+Devices had at most 2.07 connections until the return, and 2.23 afterwards.
+
+**The probable cause: with a zone down, a quorum needs all four remaining replicas.** Two of the 48 remaining relays had 50 to 60% steal, and made a tenth of the others' deliveries. Together they are replicas of about 16% of the partitions.
+In 21 of the 150 largest groups, which is 14%, over 65% of the seals took more than 3 s. In the others 5 to 23% did. I did not map those groups to their replicas, so the match is only one of numbers.
+Those two relays are failures beyond T12's. But the more relays a network has, the more certain it is to have a slow one, and the pilot's worst had 30% steal.
+
+**It did not recover.** Until the run ended 45 s after the return, no relay was ready and nearly all were overloaded. Queries and refusals grew after the last send. The rule about late reports would explain why no relay was ready.
+So the pilot's clean return does not carry over to 72 relays, and **I was wrong to treat it as predictive:** it had the load per relay, but neither their number nor the slowest of 72 machines.
+
+## What a relay costs
+
+| Without a fault | Connections | Own messages/s | Deliveries/s | Cores | By [the formula](fleet-and-120-relays.md#what-a-relay-costs) | Sent, MB/s |
+|---|---|---|---|---|---|---|
+| Among 9 | 3,077 | 83 | 21,800 | 0.60 | 0.65 | 7.8 |
+| Among 72 | 3,120 | 50 | 12,500 | 0.60 | 0.38 | 6.0 |
+
+Among 72 relays, a pushed message serves an eighth as many deliveries, so the formula is 1.6 times too low there. The three runs cost 425 core-hours.
