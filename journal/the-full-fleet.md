@@ -37,7 +37,7 @@ They started over 60 s, and all had joined 2 s later. It cost 34 core-hours.
 ## 120 relays
 
 `b10dd714`, seed 11120, `t6-events.toml`: 1,108,057 storeless clients in 288 processes on 96 machines of 5 cores, and 120 relays on machines of 4. The clients were to start over 45 s.
-Three relays were paused for 12 s, at 13, 17 and 40 s. It cost 109 core-hours, of which 61 went to starting the machines.
+Three relays were paused for 12 s, at 13, 17 and 40 s. It cost 109 core-hours, of which 59 went to starting the machines.
 
 **The run is void, and sent no message.** I stopped it after 160 s, to limit its cost. Eight processes had finished joining, and 285 had started 3,000 or more of their 3,850 clients.
 
