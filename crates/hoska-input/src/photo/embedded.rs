@@ -4,9 +4,9 @@ use std::io::Read;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
-use flate2::bufread::DeflateDecoder;
 use memchr::memmem;
 
+use super::inflate::{Budget, EXCEEDED_BUDGET_CAUSE, Inflater};
 use super::pdf;
 
 /// The GPS directory entry of any TIFF structure, in each byte order.
@@ -50,8 +50,6 @@ const ZIP_ENTRY_SIGNATURE: &[u8] = b"PK\x03\x04";
 const ZIP_DIRECTORY_SIGNATURE: &[u8] = b"PK\x01\x02";
 const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06\0\0\0\0";
 const ZIP_HEADER_SIZE: usize = 30;
-/// A file whose ZIP entries and PDF streams have more bytes than this in total is refused.
-const MAX_EXTRACTED_SIZE: u64 = 256 << 20;
 /// An entry is searched in windows, which overlap by more than an encoded signature or entry name.
 const WINDOW_SIZE: u64 = 1 << 20;
 const WINDOW_OVERLAP: usize = 4096;
@@ -62,8 +60,8 @@ const CAMCORDER_DATA_SIGNATURE: &[u8] =
 
 /// Returns why a file that is no photo or video may still have the metadata of one.
 pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
-    let extractor = &mut Extractor { remaining_size: MAX_EXTRACTED_SIZE };
-    if has_metadata_signature(bytes) {
+    let extractor = Extractor::default();
+    let cause = if has_metadata_signature(bytes) {
         Some("contains a photo or video")
     } else if is_opaque_archive(bytes)
         || bytes.starts_with(ZIP_ENTRY_SIGNATURE) && !has_only_plain_entries(bytes)
@@ -76,7 +74,8 @@ pub(super) fn describe_embedded_media(bytes: &[u8]) -> Option<&'static str> {
         Some("has parts that may be photos or videos")
     } else {
         None
-    }
+    };
+    if extractor.budget.is_exceeded() { Some(EXCEEDED_BUDGET_CAUSE) } else { cause }
 }
 
 fn has_metadata_signature(bytes: &[u8]) -> bool {
@@ -100,19 +99,20 @@ fn has_nested_zip_media(bytes: &[u8]) -> bool {
 
 /// Searches the content of ZIP entries, whose names do not show an embedded or renamed photo, and
 /// of PDF streams.
+#[derive(Default)]
 struct Extractor {
-    remaining_size: u64,
+    budget: Budget,
 }
 
 impl Extractor {
-    fn has_compressed_media(&mut self, bytes: &[u8]) -> bool {
+    fn has_compressed_media(&self, bytes: &[u8]) -> bool {
         self.has_zip_media(bytes)
-            || pdf::has_stream_media(bytes, |content| self.check_stream(content).is_none())
+            || pdf::has_stream_media(bytes, &self.budget, |it| self.check_stream(it).is_none())
     }
 
     /// Returns `None` if the readable part of a PDF stream has media. Most streams are pixels or fonts,
     /// so their first bytes say nothing.
-    fn check_stream(&mut self, content: &mut dyn Read) -> Option<()> {
+    fn check_stream(&self, content: &mut dyn Read) -> Option<()> {
         let read_window = |window: &mut Vec<u8>| {
             _ = content.take(WINDOW_SIZE).read_to_end(window);
             Some(())
@@ -123,7 +123,7 @@ impl Extractor {
     }
 
     /// Returns whether `bytes` has, at any offset, a ZIP file with an entry that has or can hide media.
-    fn has_zip_media(&mut self, mut bytes: &[u8]) -> bool {
+    fn has_zip_media(&self, mut bytes: &[u8]) -> bool {
         if !bytes.starts_with(ZIP_ENTRY_SIGNATURE)
             && !has_any_signature(bytes, &[ZIP_END_SIGNATURE])
         {
@@ -141,7 +141,7 @@ impl Extractor {
 
     /// Returns the bytes after the entry at the start of `bytes`, or `None` if it has media or is
     /// unreadable.
-    fn skip_plain_entry<'a>(&mut self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+    fn skip_plain_entry<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (header, mut rest) = bytes.split_first_chunk::<ZIP_HEADER_SIZE>()?;
         let [flags, method, size_low, size_high, name_length, extra_length] =
             [6, 8, 18, 20, 26, 28]
@@ -156,7 +156,11 @@ impl Extractor {
                 let content = rest.split_off(..size_high << 16 | size_low).unwrap_or_default();
                 self.check_plain_content(content, is_generated)?
             }
-            8 => self.check_plain_content(DeflateDecoder::new(&mut rest), is_generated)?,
+            8 => {
+                let mut inflater = Inflater::new(rest, &self.budget);
+                self.check_plain_content(&mut inflater, is_generated)?;
+                rest = inflater.input;
+            }
             _ => return None,
         }
         Some(rest)
@@ -164,7 +168,7 @@ impl Extractor {
 
     /// Returns `None` if `content` has media or is unreadable. A generated thumbnail is an image, and
     /// is refused only with a position.
-    fn check_plain_content(&mut self, mut content: impl Read, is_generated: bool) -> Option<()> {
+    fn check_plain_content(&self, mut content: impl Read, is_generated: bool) -> Option<()> {
         let read_window = |window: &mut Vec<u8>| {
             content.by_ref().take(WINDOW_SIZE).read_to_end(window).ok().map(drop)
         };
@@ -179,10 +183,10 @@ impl Extractor {
         })
     }
 
-    /// Returns `None` if `read_window` does, at [`MAX_EXTRACTED_SIZE`], or if `is_media` is true for a
+    /// Returns `None` if `read_window` does, if the budget is exceeded, or if `is_media` is true for a
     /// window. Its second argument is true for the first one.
     fn check_windows(
-        &mut self,
+        &self,
         mut read_window: impl FnMut(&mut Vec<u8>) -> Option<()>,
         is_media: impl Fn(&[u8], bool) -> bool,
     ) -> Option<()> {
@@ -192,8 +196,10 @@ impl Extractor {
             read_window(&mut window)?;
             let size = (window.len() - overlap) as u64;
             // The minimum bounds the number of entries.
-            self.remaining_size =
-                self.remaining_size.checked_sub(size.max(WINDOW_OVERLAP as u64))?;
+            self.budget.charge_bytes(size.max(WINDOW_OVERLAP as u64));
+            if self.budget.is_exceeded() {
+                return None;
+            }
             let has_media = is_media(&window, overlap == 0);
             if has_media || size < WINDOW_SIZE {
                 return (!has_media).then_some(());

@@ -8,6 +8,7 @@ mod chunks;
 mod embedded;
 mod gif;
 mod heif;
+mod inflate;
 mod jpeg;
 mod pdf;
 mod tiff;
