@@ -9,9 +9,9 @@ It found no lost message, no leak and no false confirmation.
 |---|---|---|---|
 | Bursts of 110 to 150 messages every 8 to 15 s, on 56 kbit/s with a round trip of 500 ms: runs with a delivery over 10 s | 1 of 10, up to 15.3 s | 10 of 20, up to 17.3 s | Fixed by `9143743e`: 2 of 10, up to 10.1 s |
 | [A reader regains its route](../tests/reproductions/sync/reader_listens_late_on_the_other_side_of_a_partition.md) to a partitioned zone with a failed relay: runs over 10 s | 1 of 15, up to 11.6 s | 5 of 15, up to 14.7 s | Open after `96bb9bb4`: 4 of 12, up to 13.9 s |
-| [A PDF of empty Deflate blocks](../tests/reproductions/clients/empty_deflate_blocks_stall_the_device.md): the longest read during its send | 0.1 s, but 20 s as DOCX | 21 to 30 s | Open |
-| A scan of 1,100 one-bit A4 pages | Not searched | Refused, since each image counts with up to 256 KiB | Open; 1,000 pages are sent |
-| A photo in a PDF after a truncated stream, or in ASCII85 with `octet-stream` after its filter's name | Not searched | Sent with its position | Open; both files were crafted |
+| [A PDF of empty Deflate blocks](../tests/reproductions/clients/empty_deflate_blocks_stall_the_device.md): the longest read during its send | 0.1 s, but 20 s as DOCX | 21 to 30 s | [Fixed](bugs/encoded-photo-keeps-its-position.md): refused within 2 s |
+| A scan of 1,100 one-bit A4 pages | Not searched | Refused, since each image counts with up to 256 KiB | [Fixed](bugs/encoded-photo-keeps-its-position.md) |
+| A photo in a PDF after a truncated stream, or in ASCII85 with `octet-stream` after its filter's name | Not searched | Sent with its position | [Fixed](bugs/encoded-photo-keeps-its-position.md); both files were crafted |
 
 My first three runs of the second row were all late, and those of the old build all timely. That overstated the difference, because the phase of the probes decides.
 

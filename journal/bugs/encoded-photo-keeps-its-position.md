@@ -26,3 +26,12 @@ Test: `tests/reproductions/clients/table_of_numbers_is_refused_as_a_photo`.
 **PDF streams, later.** Streams with `FlateDecode` or `ASCII85Decode` are now decoded and searched, also in an email. Only the first 256 KiB of an image count, because an encoded one has its metadata there, so a scan
 stays below the limit. Only signatures count, since pixels can start like any format. An unreadable stream is not refused: many ordinary forms are encrypted with an empty password. Those, the other filters,
 and a compressed PDF that is attached to a PDF are left. The test above passes, and the expected failure is `photo_in_an_encrypted_pdf_is_refused`.
+
+**Regressions of that search.** [A review](../review-of-returning-relays-and-the-write-path.md) found that empty Deflate blocks cost time but no budget, and that a scan did not stay below the limit: 1,100 pages had 256 KiB each.
+
+- All streams and entries of a file now share a limit of 500,000 blocks. `flate2` does not report blocks, so the crate calls its backend `miniz_oxide`. Another backend would still build tables for each block with dynamic codes; none was measured.
+- An image is read for 4 KiB, and for 256 KiB only if it starts as an encoded file. A larger budget would only have moved the page limit, which is now about 65,000.
+- The search resumes at the start of an inflated stream, since a truncated one consumed the next object. `stream` counts only after a delimiter. Objects are still not parsed, so other crafted files can hide a photo.
+
+`strip_metadata` alone, three runs of the test profile at a load average of about 130: 16 MB of empty blocks are refused in 1.6 s, and 1,100 blank pages accepted in 0.03 s.
+A million overlapping stored streams, which were accepted in 0.2 s, are refused in up to 0.6 s. Tests: `crates/hoska-input/tests/compressed_files.rs`.
