@@ -9,7 +9,7 @@ use hoska_device::transfer::{decode_line, encode_line};
 use hoska_wire::Class;
 
 use crate::Result;
-use crate::fixture::{Fixture, build_group, run_to_completion, start_user};
+use crate::fixture::{Fixture, build_group, run_to_completion, seal_drafts, start_user};
 use crate::timer::{RUN_COUNT, Timer};
 
 const CASCADE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -42,6 +42,7 @@ pub fn time_administration(timer: &Timer, fixture: &Fixture) -> Result {
         Ok(device.close_group(group_ids[index])?)
     })?;
     time_command("group close", &|index| group_ids[RUN_COUNT + index].to_string())?;
+    time_command("group create-successor", &|index| format!("small-{}", 50 + index))?;
 
     timer.time("POST /v1/devices/reset", |_| {
         Ok(device.reset_devices(fixture.recovery_key.clone(), Vec::new())?)
@@ -58,7 +59,7 @@ fn drop_users(fixture: &Fixture, count: usize) -> Result<Vec<UserId>> {
     let (device, group_id) = (&fixture.device, fixture.group_id);
     let admin = start_user(&fixture.cluster, &fixture.get_path("removed-admin"))?;
     let Identity { user_id, contact, .. } = admin.get_identity()?;
-    device.export_lines(Sequence::MAX)?;
+    seal_drafts(device)?;
     device.add_members(group_id, Vec::from_iter(contact), Role::Admin)?;
     // The admin needs only control events, which keeps its import small.
     let mut control_lines = Vec::new();

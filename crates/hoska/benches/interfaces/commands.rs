@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use hoska::poll::wait_until;
 use hoska::process::ChildProcess;
-use hoska_device::model::{Message, Sequence};
+use hoska_device::model::{Message, Status};
 
 use crate::Result;
 use crate::fixture::{Fixture, build_message, run_to_completion};
@@ -40,7 +40,9 @@ pub fn time_interactive(timer: &Timer, fixture: &Fixture, device_state: &str) ->
         time(command, &|_| String::new())?;
     }
     // The export seals the drafts, of which the last has a file.
-    fixture.run_command(&format!("export - --after {}", Sequence::MAX))?;
+    let status = run_to_completion(&mut fixture.build_command("status --json"))?;
+    let sequence = serde_json::from_str::<Status>(&status)?.sequence;
+    fixture.run_command(&format!("export - --after {sequence}"))?;
     let newest = run_to_completion(&mut fixture.build_command("read Large --limit 1 --json"))?;
     let event_id = serde_json::from_str::<Message>(&newest)?.event_id;
     time("download Large", &|_| format!("{event_id} -"))?;
@@ -87,15 +89,14 @@ pub fn time_transfers(timer: &Timer, fixture: &Fixture) -> Result {
 
 /// Replaces the stopped device's store with a restored backup in `destination`.
 pub fn time_restore(timer: &Timer, fixture: &Fixture, destination: Option<PathBuf>) -> Result {
-    let passphrase_file = fixture.get_path("passphrase");
-    fs::write(&passphrase_file, "passphrase")?;
-    let mut command = fixture.build_command("backup backup --passphrase");
-    command.stdin(fs::File::open(&passphrase_file)?);
-    timer.time_once("hoska backup (device stopped)", || run_to_completion(&mut command))?;
+    // After `devices reset`, an offline device refuses a backup with a passphrase.
+    let key_file = fixture.get_path("recovery-key");
+    fs::write(&key_file, &fixture.recovery_key)?;
+    timer.time_once("hoska backup (device stopped)", || fixture.run_command("backup backup"))?;
     fs::remove_dir_all(&fixture.device.data_directory)?;
     let destination = destination.unwrap_or_else(|| fixture.get_path("restored"));
     let mut command = fixture.build_command("restore backup --data-dir");
-    command.arg(std::path::absolute(destination)?).stdin(fs::File::open(&passphrase_file)?);
+    command.arg(std::path::absolute(destination)?).stdin(fs::File::open(&key_file)?);
     timer.time_once("hoska restore", || run_to_completion(&mut command))
 }
 
@@ -107,6 +108,7 @@ pub fn time_without_store(timer: &Timer, fixture: &mut Fixture) -> Result {
         ("completions", "bash"),
         ("network create", "--data-dir network-INDEX 127.0.0.1:1 127.0.0.1:2"),
         ("network add-relay", "--data-dir network-INDEX 127.0.0.1:3"),
+        ("network set-url", "--data-dir network-INDEX 127.0.0.1:3 wss://relay.invalid"),
         ("network drain-relay", "--data-dir network-INDEX 127.0.0.1:3"),
         ("network remove-relay", "--data-dir network-INDEX 127.0.0.1:3"),
         ("network set-retention", "--data-dir network-INDEX --days 90"),

@@ -5,7 +5,7 @@ use std::io;
 use hoska_device::model::*;
 
 use crate::Result;
-use crate::fixture::{Fixture, build_message};
+use crate::fixture::{Fixture, build_message, seal_drafts};
 use crate::timer::{RUN_COUNT, Timer};
 
 const MESSAGE_PATH: &str = "POST /v1/groups/{group_id}/messages/{event_id}";
@@ -41,7 +41,7 @@ pub fn time_conversations(timer: &Timer, fixture: &Fixture) -> Result {
 fn time_corrections(timer: &Timer, fixture: &Fixture) -> Result {
     let (device, group_id) = (&fixture.device, fixture.group_id);
     device.send_batch(group_id, vec![build_message(); 2 * RUN_COUNT])?;
-    device.export_lines(device.get_status()?.sequence)?;
+    seal_drafts(device)?;
     let newest = device.list_messages(group_id, None, Order::Descending, 2 * RUN_COUNT)?.messages;
     let ids = Vec::from_iter(newest.iter().map(|message| message.event_id));
     let forward = Forward { group_id, idempotency_key: None, keep_metadata: false };
@@ -75,7 +75,7 @@ fn time_announcements(timer: &Timer, fixture: &Fixture) -> Result {
         Ok(())
     })?;
     timer.time("hoska announce", |_| fixture.run_command("announce Evacuate --to Large"))?;
-    device.export_lines(device.get_status()?.sequence)?;
+    seal_drafts(device)?;
     timer.time("GET /v1/announcements", |_| Ok(device.list_announcements()?))?;
     timer.time("GET /v1/announcements/{announcement_id}", |index| {
         Ok(device.get_announcement(ids[index])?)

@@ -66,7 +66,8 @@ pub fn time_enrollment(timer: &Timer, fixture: &Fixture) -> Result {
 pub fn time_offboarding(timer: &Timer, fixture: &Fixture) -> Result {
     let directory = fixture.get_path("offboarded");
     let leaver = crate::fixture::start_user(&fixture.cluster, &directory)?.get_identity()?;
-    let mut admin = crate::fixture::start_user(&fixture.cluster, &fixture.get_path("admin"))?;
+    let admin_directory = fixture.get_path("offboarding-admin");
+    let mut admin = crate::fixture::start_user(&fixture.cluster, &admin_directory)?;
     admin.restart(false)?;
     admin.create_group(&build_group("Offboarded", leaver.contact.as_slice()))?;
     let arguments = format!("{} --data-dir network", leaver.user_id.ok_or("no user")?);

@@ -139,13 +139,18 @@ pub fn build_message() -> NewMessage {
     NewMessage { text: "x".repeat(100), ..NewMessage::default() }
 }
 
+/// Seals the drafts of an offline `device` with an export after its last sequence.
+pub fn seal_drafts(device: &DeviceProcess) -> Result {
+    device.export_lines(device.get_status()?.sequence)?;
+    Ok(())
+}
+
 /// Sends `count` messages, exports all of `author`'s events to `path` and deletes its store.
 fn write_messages(author: DeviceProcess, group_id: GroupId, count: usize, path: &Path) -> Result {
     for start in (0..count).step_by(MAX_PAGE_LENGTH) {
         author.send_batch(group_id, vec![build_message(); MAX_PAGE_LENGTH.min(count - start)])?;
-        // An empty export seals the drafts.
-        author.export_lines(Sequence::MAX)?;
+        seal_drafts(&author)?;
     }
-    io::copy(&mut author.export_events(0)?.reader, &mut File::create(path)?)?;
+    io::copy(&mut author.export_file(0)?.reader, &mut File::create(path)?)?;
     Ok(fs::remove_dir_all(&author.data_directory)?)
 }

@@ -5,6 +5,7 @@
 //! ```
 
 mod administration;
+mod blockers;
 mod commands;
 mod conversations;
 mod coverage;
@@ -47,12 +48,15 @@ fn main() -> Result {
     commands::time_interactive(&timer, &fixture, "running")?;
     commands::time_streams(&timer, &fixture, message_count)?;
     routes::time_writes(&timer, &fixture)?;
+    // Must be next: its first export seals the 50000 drafts of `time_writes`.
+    commands::time_transfers(&timer, &fixture)?;
     conversations::time_conversations(&timer, &fixture)?;
     administration::time_administration(&timer, &fixture)?;
+    // After its switch to `hold`, another offline admin can seal no addition in the large group.
+    blockers::time_blockers(&timer, &fixture)?;
     enrollment::time_enrollment(&timer, &fixture)?;
     enrollment::time_offboarding(&timer, &fixture)?;
     store_lock::time_store_lock(&timer, &mut fixture)?;
-    commands::time_transfers(&timer, &fixture)?;
     storage::time_storage(&timer, &fixture)?;
     timer.time("hoska device (after SIGKILL)", |_| Ok(fixture.device.restart(true)?))?;
     fixture.device.process.stop()?;

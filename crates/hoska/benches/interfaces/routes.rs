@@ -9,7 +9,7 @@ use ureq::Agent;
 use ureq::http::{Request, header};
 
 use crate::Result;
-use crate::fixture::{Fixture, build_group, build_message, start_user};
+use crate::fixture::{Fixture, build_group, build_message, seal_drafts, start_user};
 use crate::timer::{RUN_COUNT, Timer};
 
 struct Routes<'a> {
@@ -74,6 +74,8 @@ pub fn time_reads(timer: &Timer, fixture: &Fixture) -> Result {
         &format!("GET /v1/feed?limit=500&after={middle_sequence}"),
         "GET /v1/status",
         "GET /v1/held",
+        "GET /v1/held/expired",
+        "GET /v1/client-key",
         "GET /v1/openapi.json",
     ] {
         routes.time(route, [])?;
@@ -103,8 +105,17 @@ pub fn time_writes(timer: &Timer, fixture: &Fixture) -> Result {
     time_operations(&routes, fixture)?;
 
     let device = &fixture.device;
+    routes.time("GET /v1/pending-exclusions", [])?;
+    let fields = CompositionFields { text: "text".into(), ..CompositionFields::default() };
+    device.set_composition(fixture.group_id, &fields)?;
+    routes.time_bodies(
+        "POST /v1/groups/{group_id}/composition/copy",
+        |index| json!({ "composition_id": format!("copy-{index}") }),
+    )?;
+    routes.time("GET /v1/groups/{group_id}/compositions", [])?;
     routes.time("POST /v1/groups/{group_id}/files?name=1-MiB", vec![0; 1 << 20])?;
-    let empty_export = json!({ "after": Sequence::MAX }).to_string();
+    seal_drafts(device)?;
+    let empty_export = json!({ "after": device.get_status()?.sequence }).to_string();
     timer.time("POST /v1/export (only the held events)", |_| {
         routes.send_request("POST /v1/export", empty_export.as_bytes())
     })?;
@@ -163,7 +174,7 @@ fn time_operations(routes: &Routes<'_>, fixture: &Fixture) -> Result {
     let operation_ids = device.send_batch(group_id, vec![build_message(); RUN_COUNT])?;
     admin.remove_member(group_id, user_id.ok_or(hoska_device::Error::NotLinked)?, None)?;
     device.import_events(admin.export_events(0)?.reader)?;
-    device.export_events(Sequence::MAX)?;
+    seal_drafts(device)?;
     for route in ["GET /v1/operations/{operation_id}", "DELETE /v1/operations/{operation_id}"] {
         routes.time_paths(route, "{operation_id}", |index| operation_ids[index].to_string())?;
     }
