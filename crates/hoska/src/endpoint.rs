@@ -32,6 +32,12 @@ pub fn get_program_version() -> String {
     format!("{}+store.{}", env!("CARGO_PKG_VERSION"), hoska_device::STORE_FORMAT_VERSION)
 }
 
+/// An endpoint file that clients cannot find yet. Dropping it removes the file.
+pub struct StagedEndpoint {
+    path: PathBuf,
+    file: tempfile::NamedTempFile,
+}
+
 /// Holds the lock on an endpoint file, and removes the file when it is dropped.
 pub struct PublishedEndpoint {
     path: PathBuf,
@@ -76,15 +82,29 @@ impl Endpoint {
     /// Atomically writes the file, for its owner only. Call it only with the store open, so that a
     /// second process cannot replace the file of the first.
     pub fn publish(&self, data_directory: &Path) -> Result<PublishedEndpoint, Error> {
+        self.stage_file(data_directory)?.publish()
+    }
+
+    /// Writes the file under a temporary name, so that publishing it needs no further disk space.
+    pub fn stage_file(&self, data_directory: &Path) -> Result<StagedEndpoint, Error> {
         let path = data_directory.join(ENDPOINT_FILE);
         // It is locked before it has its name, so that a running device never looks stale.
         let write = || {
             let mut file = tempfile::Builder::new().make_in(data_directory, create_private_file)?;
             writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
             try_lock_file(file.as_file(), false)?;
-            io::Result::Ok(file.persist(&path)?)
+            io::Result::Ok(file)
         };
-        Ok(PublishedEndpoint { _lock: write().map_err(Error::for_path(&path))?, path })
+        Ok(StagedEndpoint { file: write().map_err(Error::for_path(&path))?, path })
+    }
+}
+
+impl StagedEndpoint {
+    /// Atomically renames the file to [`ENDPOINT_FILE`].
+    pub fn publish(self) -> Result<PublishedEndpoint, Error> {
+        let Self { path, file } = self;
+        let result = file.persist(&path).map_err(io::Error::from);
+        Ok(PublishedEndpoint { _lock: result.map_err(Error::for_path(&path))?, path })
     }
 }
 

@@ -80,6 +80,8 @@ impl DeviceCommand {
                 lan,
                 ..DeviceOptions::default()
             };
+            // On a full disk, the first commits of a started device can take all free space.
+            let staged_endpoint = server.endpoint().stage_file(directory)?;
             let (token, started) = (&server.endpoint().token, tokio::sync::watch::Sender::new(None));
             let router = match engine {
                 Some(engine) => {
@@ -99,7 +101,7 @@ impl DeviceCommand {
                     device.wait_for_stop().await;
                 }
             };
-            let published_endpoint = server.endpoint().publish(directory)?;
+            let published_endpoint = staged_endpoint.publish()?;
             tracing::info!(url = server.endpoint().url, "device is ready");
             // The link yields the token, and must not end up in a log file.
             if io::stdout().is_terminal() {
