@@ -1,5 +1,6 @@
 """The promises about edits and retractions."""
 
+from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
@@ -27,12 +28,79 @@ def list_retractions(history: History, event_id: str | None) -> list[Send]:
     return [item for item in corrections if item.is_retraction and is_permitted(history, item)]
 
 
-def is_refusal_promised(history: History, send: Send) -> bool:
-    """A retracted message takes no correction, and no reply once it is erased."""
+class RetractionIndex:
+    """Which retractions each device may have applied by a given time.
+
+    The recorded feed lags behind the device, so this compares feed sequences and not times.
+    """
+
+    def __init__(self, history: History) -> None:
+        # The device and the send of a message -> the lowest feed sequence of its retraction.
+        self._sequences: dict[tuple[str, Send | None], float] = defaultdict(lambda: inf)
+        # The device -> its `progress` and `down` lines.
+        self._statuses: dict[str, list[Json]] = defaultdict(list)
+        # The device -> the time of each rollback, and the last sequence recorded before it.
+        self._rollbacks: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        for name, lines in history.lines_by_device.items():
+            sequence = 0
+            for line in lines:
+                match line["type"]:
+                    case "progress" | "down":
+                        self._statuses[name].append(line)
+                    case "rollback":
+                        self._rollbacks[name].append((line["time"], sequence))
+                        sequence = min(sequence, line["sequence"])
+                    case "feed":
+                        sequence = line["entry"]["sequence"]
+                        if target := find_retracted_send(history, line["entry"]):
+                            key = (name, target)
+                            self._sequences[key] = min(self._sequences[key], sequence)
+
+    def _find_max_sequence(self, name: str, time: float) -> float:
+        """Return an upper bound of the feed sequence of the device `name` at `time`."""
+        statuses = self._statuses[name]
+        start = bisect(statuses, time, key=lambda line: line["time"])
+        # The first status that is recorded after `time` may have been read before it.
+        lines = statuses[start : start + 2]
+        is_bounded = [line["type"] for line in lines] == ["progress", "progress"]
+        return float(lines[1]["sequence"]) if is_bounded else inf
+
+    def may_have_applied(self, name: str, target: Send, time: float) -> bool:
+        """Return whether the device `name` may have applied a retraction of `target` by `time`."""
+        max_sequence = self._find_max_sequence(name, time)
+        # The next rollback can remove entries before they are recorded.
+        last_recorded = next((it for start, it in self._rollbacks[name] if start > time), inf)
+        sequence = min(self._sequences[name, target], last_recorded + 1)
+        return sequence < inf and sequence <= max_sequence
+
+
+def find_retracted_send(history: History, entry: Json) -> Send | None:
+    """Return the send that the feed entry `entry` may retract."""
+    if entry["kind"] != "correction":
+        return None
+    if correction := history.sends_by_event.get(entry["event_id"]):
+        return history.get_target(correction) if correction.is_retraction else None
+    # The event ID of a correction is unknown if a crash has lost the response to its request.
+    return history.sends_by_event.get(entry.get("target_event_id") or "")
+
+
+def is_refusal_promised(history: History, index: RetractionIndex, send: Send) -> bool:
+    """A device refuses a correction of a retracted message, and a reply once it has erased it.
+
+    The API does not show the moment of an erasure, so the applied retraction stands for it.
+    """
+    if not send.is_refused:
+        return False
     if send.is_correction and not is_permitted(history, send):
         return True
-    retractions = list_retractions(history, send.line.get("target") or send.line["parent"])
-    return any(it is not send and it.line["time"] < send.failure_time for it in retractions)
+    target_id = send.line.get("target") or send.line["parent"]
+    is_requested = any(
+        not retraction.is_refused and retraction.line["time"] <= send.failure_time
+        for retraction in list_retractions(history, target_id)
+    )
+    return is_requested and index.may_have_applied(
+        send.line["device"], history.sends_by_event[target_id], send.failure_time
+    )
 
 
 def rank_version(correction: Send) -> float:

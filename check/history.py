@@ -41,6 +41,11 @@ class Send:
         return self.failure_time < inf
 
     @property
+    def is_refused(self) -> bool:
+        """Whether the call itself failed, rather than an accepted operation."""
+        return self.has_failed and not self.operation_ids
+
+    @property
     def is_correction(self) -> bool:
         return "target" in self.line
 

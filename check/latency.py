@@ -14,8 +14,6 @@ Interval = tuple[float, float]
 MAX_DELIVERY_S = 10.0
 # A fault takes effect and ends some time within the command that injects or undoes it.
 FAULT_MARGIN_S = 1.0
-# docs/relays.md: a starting replica without a read quorum of the others recovers after this time.
-RECOVERY_TIMEOUT_S = 10
 
 
 @dataclass(frozen=True, order=True)
@@ -64,9 +62,6 @@ class Reachability:
                 outages[-1] = (outages[-1][0], line["time"])
             elif line["type"] == "down" and not is_down:
                 outages.append((line["time"], inf))
-        # Beside a lost zone, every quorum of an added relay's partitions needs that relay.
-        times = [line["time"] for line in history.lines["publish"] if line["is_outage"]]
-        self._recoveries = [(time, time + RECOVERY_TIMEOUT_S) for time in times]
         self._holding_ids = {it.group_id for it in history.population.groups if it.holds_drafts}
         self._stops = {name: list(outages) for name, outages in self._outages.items()}
         self._quorum_outages: dict[int, list[Interval]] = defaultdict(list)
@@ -95,13 +90,9 @@ class Reachability:
     def list_quorum_outages(self, device: Device) -> list[Interval]:
         return self._quorum_outages[device.host]
 
-    def list_quorum_excuses(self, device: Device) -> list[Interval]:
-        """Return when `device` lacked a quorum for all topics or for some."""
-        return self.list_quorum_outages(device) + self._recoveries
-
     def list_holds(self, device: Device, group_id: str) -> list[Interval]:
         """Return when the group's setting keeps the drafts and additions of `device` queued."""
-        return self.list_quorum_excuses(device) if group_id in self._holding_ids else []
+        return self.list_quorum_outages(device) if group_id in self._holding_ids else []
 
     def list_partitions(self, source: Device, recipient: Device) -> list[Interval]:
         return self._partitions[source.host, recipient.host]

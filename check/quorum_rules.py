@@ -37,7 +37,7 @@ def measure_exclusions(history: History) -> Iterator[tuple[Change, tuple[float, 
     reachability = Reachability(history)
     for exclusion in list_exclusions(history):
         device = history.devices[exclusion.change.line["device"]]
-        excused = reachability.list_outages(device) + reachability.list_quorum_excuses(device)
+        excused = reachability.list_outages(device) + reachability.list_quorum_outages(device)
         end = min(exclusion.binding_time, history.end_time)
         yield (
             exclusion.change,

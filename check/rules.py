@@ -7,6 +7,7 @@ from math import inf
 
 from check.admission import REQUEST_KINDS
 from check.correction_rules import (
+    RetractionIndex,
     check_corrections,
     check_erasure,
     is_by_author,
@@ -75,10 +76,12 @@ def check_coverage(history: History) -> Iterator[str]:
 def check_responses(history: History) -> Iterator[str]:
     for line in history.lines["error"]:
         yield f"{line['device']} at {line['time']}: {line['message']}"
+    retraction_index = RetractionIndex(history)
     for key, send in history.sends.items():
         sender = history.devices[send.line["device"]]
         endings = history.list_changes("remove", sender) + history.list_changes("revoke", sender)
-        if send.has_failed and not endings and not is_refusal_promised(history, send):
+        is_unexpected = send.has_failed and not endings
+        if is_unexpected and not is_refusal_promised(history, retraction_index, send):
             yield f"send {key} failed, but {sender.name} was never removed or revoked"
 
 

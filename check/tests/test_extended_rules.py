@@ -107,6 +107,40 @@ class ExtendedRuleTest(RecordTest):
             self.refuse_send("linker", time, parent=parent)
             self.assertEqual(len(self.list_violations("responses")), count, (parent, time))
 
+    def test_refusal_requires_a_retraction_that_the_device_has_applied(self) -> None:
+        self.refuse_send("linker", 771, parent="first")
+        line = self.find_line("feed", device="linker", event_id="retraction")
+        line["time"], sequence = 775, line["entry"]["sequence"]
+        self.append_line("progress", 773, device="linker", sequence=sequence - 1)
+        self.append_line("progress", 774, device="linker", sequence=sequence)
+        self.assertEqual(self.list_violations("responses"), [])
+        self.find_line("progress", time=774)["sequence"] = sequence - 1
+        self.assert_violation("responses", "send refused failed")
+        self.append_line("down", 773.5, device="linker")
+        self.assertEqual(self.list_violations("responses"), [])
+
+    def test_rollback_may_remove_a_retraction_before_it_is_recorded(self) -> None:
+        self.refuse_send("linker", 900, parent="first")
+        self.lines.remove(self.find_line("feed", device="linker", event_id="retraction"))
+        self.assert_violation("responses", "send refused failed")
+        self.append_line("rollback", 902, device="linker", sequence=0, backup_time=0)
+        self.assertEqual(self.list_violations("responses"), [])
+
+    def test_unanswered_retraction_excuses_a_refusal_unlike_a_refused_one(self) -> None:
+        self.refuse_send("linker", 900, parent="first")
+        for line_type in ("accept", "operation"):
+            self.lines.remove(self.find_line(line_type, operation_id="retraction"))
+        self.assertEqual(self.list_violations("responses"), [])
+        self.append_line("refusal", 771, device="admin", key=get_text("retraction"))
+        self.assert_violation("responses", "send refused failed")
+
+    def test_accepted_reply_to_a_retracted_message_fails(self) -> None:
+        self.refuse_send("linker", 900, parent="first")
+        operation = {"device": "linker", "operation_id": "refused"}
+        self.append_line("accept", 900, key="refused", **operation)
+        self.append_line("operation", 902, state="failed", event_id=None, **operation)
+        self.assert_violation("responses", "send refused failed")
+
     def test_permitted_correction_is_refused(self) -> None:
         for device, target, count in (("admin", "last", 1), ("linker", "third", 0)):
             self.setUp()
@@ -155,11 +189,9 @@ class ExtendedRuleTest(RecordTest):
         self.find_line("fault", description="partition")["sides"][0]["lacks_quorum"] = True
         self.assertEqual(self.list_violations("quorum"), [])
 
-    def test_added_relay_has_ten_seconds_to_recover_in_an_outage(self) -> None:
+    def test_added_relay_does_not_excuse_a_pending_removal(self) -> None:
         self.delay_binding(380)
         self.find_line("publish")["time"] = 351
-        self.assert_violation("quorum", "stayed pending for 19.0 s")
-        self.find_line("publish")["is_outage"] = False
         self.assert_violation("quorum", "stayed pending for 29.0 s")
 
     def test_removal_is_binding_without_a_quorum(self) -> None:
