@@ -81,7 +81,7 @@ A rule is one of `check/`. "Old" is the checker in `tests/reproductions/history/
 
 ## Runs
 
-All were `zones` on a shared 32-core virtual machine, with release builds (without LTO up to run 10), at load averages of 20 to 270. Run 2 had its stores on the shared disk, and the later ones on tmpfs.
+All were `zones` on a shared 32-core virtual machine, with release builds (without LTO up to run 10), at load averages of 20 to 270. Run 2 had its stores on the shared disk, and runs 3 to 11 on tmpfs.
 Runs 2 and 3 had two messages per second and device, runs 6 to 9 three, and the others five. Runs 3 to 5 and 8 to 10 had browsers.
 
 | Run | Product | Saved; deliveries | Longest delivery; save | Violations | Cause |
@@ -100,6 +100,7 @@ Runs 2 and 3 had two messages per second and device, runs 6 to 9 three, and the 
 | 9, run 8 with that fix | 913610fa | 16,071; 234,096 | 6.2 s; 6.0 s | None | |
 | 10 | fc2546ce, the last change of the product | 23,815; 352,359 | 4.4 s; 4.3 s | None | |
 | 11 | fc2546ce | 22,176; 339,920 | 7.0 s; 6.2 s | None | |
+| 12 | fc2546ce, on the disk, with browsers | 23,894; 352,151 | 8.6 s; 8.5 s | 1 of `quorum` | **Product:** the added relay's timeout, which runs 4 to 11 excused. See [the last section](#the-run-without-that-exemption). |
 
 Every saved message that a device lacked at the end has a reason, except the one of run 8. Nearly all are under a key without that user, or absent from a revoked device.
 In run 9, two guests lacked nine sends each that were made after their removal was requested, while the relays were full.
@@ -141,3 +142,24 @@ The mechanism is a fixed timeout, so runs 10 and 11 probably needed it too. It t
 | `ed25ccb8` removes `should_panic` | Stricter | The body, the four seeds and the 10 s are unchanged, and must now pass. It covers one burst; `slow-link-drafts` still fails. |
 
 Two failures were never fixed, so the later clean runs do not answer them. Run 7's addition of 13.1 s is untraced. After run 2's late deliveries, the stores moved to tmpfs, so no clean run of `zones` has had a real fsync.
+
+## The run without that exemption
+
+Another model, which wrote none of the product, made both changes that the review asked for. Nobody else has reviewed them.
+
+- **The 10 s after an added relay are no longer excused,** in any rule.
+- **A retracted target excuses only a refused call,** after a permitted request to retract that was not itself refused, and only if the refusing device had applied that retraction.
+  The recorded feed lags behind the device, so the rule compares the retraction's sequence with the second status after the refusal; the first may have been read before it.
+  If the device stops before that status, any sequence passes, and so does an entry that a rollback may have removed unrecorded.
+  The API shows neither the moment of an erasure nor a documented status for these refusals, so an applied retraction suffices for a reply, and 409 still passes.
+
+The records of `local` and `browser` from CI at fc2546ce pass under these rules, with 55 such refusals. Run 12 has 426, of which 7 have no bounding status. All 481 were 403.
+
+Run 12 has the seed and workload of run 10, and ran once. Its stores were on ext4, with real fsyncs. The load average was 85 to 370, partly from other work, and processes waited for the disk at most 8% of the time.
+
+**It fails `quorum` once, and passes the other 25 rules.** A removal was requested 1.8 s after the directory was published in the outage, and stayed pending for 11.1 s. Five later removals, by three admins, became binding with it,
+12.1 to 12.9 s after the publish. That matches the added relay's `RECOVERY_TIMEOUT` and runs 2 and 3; it was not traced inside the relay. The deleted exemption would have passed it.
+In that interval, 220 messages were `sealed_unsynced`, and the holding group had the run's longest save and delivery, 1.4 s below the promise. Under any other fault, none took over 4.2 s.
+
+The product is unchanged, so `quorum` is known to fail. Run 2's late deliveries did not recur on a disk without contention, which supports their attribution to the machine.
+Run 7's addition did not recur either (the longest membership change took 3.6 s), and remains untraced.
