@@ -133,6 +133,45 @@ Those two relays are failures beyond T12's. But the more relays a network has, t
 **It did not recover.** Until the run ended 45 s after the return, no relay was ready and nearly all were overloaded. Queries and refusals grew after the last send. The rule about late reports would explain why no relay was ready.
 So the pilot's clean return does not carry over to 72 relays, and **I was wrong to treat it as predictive:** it had the load per relay, but neither their number nor the slowest of 72 machines.
 
+## Recovery on one machine
+
+**Two starved relays reproduce the stall, and no saved message was lost.** The network recovered from it, even while they stayed starved. That does not show that the fleet would have: these relays had 1% of its connections.
+
+`fc2546ce`, `zone-returns-with-starved-relays.toml` and variants: 328 device processes and 36 relays, with stores in memory. The zone is paused from 10 to 50 s, and the rate falls to 2% at 80 s.
+Each row is one run, on eight to ten cores that other programs also used. The marked runs saturated those cores when it mattered, which lengthens their times. Readiness was sampled every 2 s.
+
+| Zone is paused | Slow relays | Messages/s | Missing | Slowest delivery | Backlog applied, after the return | The other relays are ready, after the return |
+|---|---|---|---|---|---|---|
+| Yes | None (saturated) | 20 | 0 | 0.4 s | No backlog | 4 s |
+| Yes | Two share a core with one busy loop, throughout | 20 | 0 | 3.4 s | No backlog | 8 s |
+| Yes | Two are paused for 3.6 of every 4 s, until 110 s (saturated) | 20 | 0 | 7.8 s | 3 s | 6 s, steadily from 32 s |
+| Yes | Two are paused for 0.6 of every 0.63 s, until 110 s (saturated) | 20 | 0 | 3.9 s | 2 s | 9 s, steadily from 27 s |
+| Yes | **Two are starved by six busy loops, throughout** | 40 | 0 | **35.6 s** | **4 s** | 7 s, then fewer than 30 in 10 of 37 samples |
+| Yes | The same, until the return (saturated) | 40 | 0 | 73.0 s | 36 s | 30 s |
+| No | One is paused for 3.6 of every 4 s | 20 | 0 | 0.3 s | | All, but for one sample |
+| No | One is starved by twelve busy loops (saturated) | 40 | 0 | 3.9 s | | Fewer than 30 in 11 of 60 samples |
+
+The two runs with six busy loops violate the ten seconds, and the others pass. Two further runs are void, because their paused relays died of a SIGHUP when the launching shell exited, and the machine's load average was over 300.
+One had the six busy loops and was stopped. The other paused one relay for 1.1 of every 1.12 s without a zone, and had no missing delivery and a slowest one of 18.8 s. Two more were stopped at their start.
+
+- **A starved relay is worse than a paused one.** In the bold run, `seal` was over half of 98% of the late deliveries, and the slowest seal took 32 s.
+  That matches the 30 s for [a relay that sends heartbeats and no answers](../docs/sync.md#sealing), but no draft was traced.
+- **One starved relay makes nearly all others unready, but only intermittently.** By itself it caused no late delivery, and at most 2 queries per relay and second. With the zone down, two caused up to 108.
+  No run kept the others unready for good, so the effect of that state on queries is still unknown.
+
+### What the fleet's records add
+
+- **The stall belongs to groups.** Of 458 groups with 20 sampled sends while the zone was down, 69 had over 60% of their seals above 3 s, and all others under 40%. That is 15%, where the two relays predict 16%. The records have no topics, so the groups cannot be mapped to replicas.
+- **It ended with the return.** In those groups, 97% of the sampled seals took over 3 s just before it, and 4% in the last 10 s of sends. The sample excludes missing deliveries.
+- **The two relays are the probable reason that none was ready.** While the zone was down, two samples had exactly those two unready, and four had all 48 unready.
+  After the devices had left, still no relay was ready. The routers of those two used 60 and 66% of a core, and no other more than 15%.
+- **Replication was converging.** The sum of `under_replicated_partitions` fell in every sample, from 73,728 at the return to 13,399 after 45 s and 4,806 after 60 s. The two relays still reported all 1,024.
+- **The load after the last send was comparisons:** 2,473 of the 2,716 queries per second, beside 33 repetitions, 448 checkpoints and 803 refusals. By then four more relays had routers at 54 to 79% of a core. The records do not say what started each round.
+- **The causes of the 72,507 missing deliveries are mostly unknown.** 8,417 were not received, and 1,626 lacked a dependency. The other 62,464 have no recorded event, as happens beyond 10,000 affected sends.
+
+**The most promising fix is that a relay whose router stays far behind withdraws,** so that the others treat it as silent. They already handle that case within ten seconds, as the third row shows at half the rate.
+It would address both the seals and the readiness, and leaves the rules for evidence as they are. It needs a bound, so that a general overload does not make every relay withdraw. It is not built.
+
 ## What a relay costs
 
 | Without a fault | Connections | Own messages/s | Deliveries/s | Cores | By [the formula](fleet-and-120-relays.md#what-a-relay-costs) | Sent, MB/s |
