@@ -121,12 +121,13 @@ impl Client {
 
     /// Subscribes each connection that has a new role, and compares every topic through it.
     pub(super) fn follow_roles(&mut self, store: &mut impl SyncStore, now: Time) {
-        let edge = self.links.edge();
+        let (edge, mut unsynced_edge) = (self.links.edge(), None);
         if edge != std::mem::replace(&mut self.edge, edge) {
             // The promotion of an auditor that has been subscribed all along leaves the device synced.
             if !edge.and_then(|id| self.links.get(id)).is_some_and(|link| link.has_overlapped_edge)
             {
                 self.mark_unsynced(store);
+                unsynced_edge = edge;
             }
             (self.is_caught_up, self.reconciler.downloaded_count) = (false, 0);
             // A relay that has failed may have lost messages, which only a round shows.
@@ -149,10 +150,14 @@ impl Client {
             let is_edge = self.links.is_delivering(connection) && self.pause_end_time.is_none();
             let mode = if is_edge { SubscriptionMode::Deliver } else { SubscriptionMode::Audit };
             match self.sessions.get_mut(&connection) {
-                Some(session) if session.mode == mode => continue,
+                // Only a round syncs a topic again, also if a former edge returns with its mode unchanged.
+                Some(session) if session.mode == mode && unsynced_edge != Some(connection) => {
+                    continue;
+                }
                 Some(session) => {
-                    session.mode = mode;
-                    self.links.send_mode(connection, mode);
+                    if std::mem::replace(&mut session.mode, mode) != mode {
+                        self.links.send_mode(connection, mode);
+                    }
                     for topic in self.subscriptions.list_topics() {
                         self.restart_stream(connection, topic);
                     }
