@@ -117,6 +117,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [relay-leads.md](relay-leads.md): The leads in tests/reproductions/relay and tests/reproductions/operator that concern relays
 - [relay-replication.md](relay-replication.md): Anti-entropy, completeness and gaps in the live stream
 - [relay-storage.md](relay-storage.md): The relay's storage engine
+- [release-benchmarks.md](release-benchmarks.md): The benchmarks of release 0.3.0
 - [removable-media.md](removable-media.md): Files on removable media
 - [replica-sets.md](replica-sets.md): A replica set per partition
 - [request-limits.md](request-limits.md): Limits on requests
