@@ -52,6 +52,7 @@ Each file records one decision or investigation: the problem, the options with t
 - [device-runtime.md](device-runtime.md): One thread for the store and the sockets
 - [digests-or-cursors.md](digests-or-cursors.md): Catch-up by digests instead of per-home cursors
 - [duplicate-relays.md](duplicate-relays.md): Two processes with one relay's key
+- [earlier-figures.md](earlier-figures.md): Figures before the benchmarks of release 0.3.0
 - [end-of-a-hold.md](end-of-a-hold.md): The end of a hold, and restorations by excluded admins
 - [enrollment.md](enrollment.md): Enrollment by one link
 - [event-format.md](event-format.md): The event format

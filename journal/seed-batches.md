@@ -160,3 +160,19 @@ The authors of those changes ran about 10,000 unused seeds on their own builds, 
 
 **1,000 seeds of each of the six kinds,** from 210,000,000 on, ran on `73575b78`. None broke a promise other than the deadline. Six were late, and were not traced: 1210000187 by at least 41.5 s, as at `da765739`,
 2210000552 by at least 14.4 s, 3210000359 by at least 1.9 s, and 2210000272, 5210000063 and 5210000085 by under 5 s.
+
+## Before release 0.3.0
+
+`fc2546ce` ran 21,000 unused seeds: 3,500 of each kind, from the offset 400,000,000. 22 had a late delivery, and five violated another promise. None showed a leak or the loss of a saved message.
+
+| Seed | Checker | Outcome |
+|---|---|---|
+| 400002487 | `Refusal` | Drafts stayed queued for good. [Fixed](bugs/former-edge-returns-without-a-round.md). |
+| 5400000577 | `Refusal` | A stored revocation stays pending. Open. |
+| 3400002463 | `BlockerHasExit` | A readmission is refused. Open, and not diagnosed. |
+| 2400003038 | `GapIsRestored` | A member without a live device is not restored. Open, and possibly an error of the model. |
+| 4400003246 | `StaysOrIsTold` | A dropped device shows `member`. Open, and not diagnosed. |
+
+The earlier batches of 6,000 were too small to show any of these.
+
+After that fix, `c66b615d` ran 6,500 more from the offset 410,000,000. Of those, 2 were late, and 5410000116 failed `GapIsRestored`. That one has not been examined.
