@@ -157,3 +157,24 @@ All checks were clean.
 | 88,000 offered | 16.2, 16.6, 15.4, 16.7 | 15.9, 14.4, 13.0, 14.7 | 17.3, 17.4, 16.3, 15.3 |
 
 The machine was 35 to 39% busy in `zone-down-peak` and 66 to 68% in `t12-relay-budget`. At 88,000 offered, the relay's RSS was 196 to 221 MiB. The 2.5 s window after the overload saved 6,700 to 7,200 queued sends per second, and the next the offered 2,000.
+
+## The release's last product commit
+
+`cede2b81`, seeds 10801 to 10803, on another idle machine. It has the three corrections that followed the runs above. Every check was clean. The host withheld 18, 55 and 21 core-seconds.
+
+| ms | 10801 | 10802 | 10803 |
+|---|---|---|---|
+| `silent-relay`: p50, p99, maximum | 52, 66, 149 | **57**, 86, 153 | **57**, 88, 140 |
+| Its p99 outside the failure; worst window | 64; 133 | **94**; 103 | **87**; 92 |
+| The disk's fsync at p99 | 6 | 14.3 | 14.5 |
+| `two-relays-down-sparse`: p99; worst window | 62; 67 | 60; 67 | 60; 61 |
+| `zone-down-sparse`: p99; worst window | 60; 62 | 59; 67 | 60; 63 |
+
+So the three earlier runs, which met the p50 and the p99 with no margin, do not show that those targets hold. The two runs that miss them have the slowest disk of the six.
+
+| Unblocking, thousand events/s, alternating | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `74fb5d5` | 113, 96, 74, 112 | 65, 75, 65, 65 | 85, 70, 73, 99 |
+| `cede2b81` | 80, 87, 99, 107 | 70, 122, 118, 84 | 69, 87, 97, 70 |
+
+The medians are in the opposite order of the first comparison.
