@@ -136,3 +136,15 @@ testEachScreen("a voice note is recorded and played", async (fixture) => {
     audio.evaluate((element) => /** @type {HTMLAudioElement} */ (element).currentTime > 1),
   );
 });
+
+testEachScreen("a click opens a conversation that changes during the press", async (fixture) => {
+  const { amina, bao, groupId } = await fixture.startConnectedGroup();
+  const page = await fixture.openPage(bao);
+  const link = page.locator(".conversation-link");
+  await link.locator(".conversation-title").hover();
+  await page.mouse.down();
+  await amina.sendTexts(groupId, ["welcome"]);
+  await link.getByText("welcome").waitFor();
+  await page.mouse.up();
+  await findRow(page, "welcome").waitFor();
+});

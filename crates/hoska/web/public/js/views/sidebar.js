@@ -81,6 +81,7 @@ export class Sidebar {
       openAnnouncementsDialog(store),
     );
     this.#list.onkeydown = moveFocus;
+    preserveClicks(this.#list);
     this.#emptyState = createBox(
       "empty-state",
       createElement("p", {}, "No conversations yet. To be invited, give your contact to an admin."),
@@ -247,6 +248,23 @@ function renderEntry(entry) {
   link.classList.toggle("is-muted", entry.isMuted && urgentCount === 0);
   link.classList.toggle("is-urgent", urgentCount > 0);
   return createElement("li", {}, link);
+}
+
+/**
+ * Browsers fire no click if an update replaces a link between the press and the release.
+ * @param {HTMLElement} list
+ */
+function preserveClicks(list) {
+  /** @type {HTMLAnchorElement | null} */
+  let pressedLink = null;
+  const findLink = (/** @type {PointerEvent} */ { target, button }) =>
+    button === 0 && target instanceof Element ? target.closest("a") : null;
+  list.addEventListener("pointerdown", (event) => (pressedLink = findLink(event)));
+  list.addEventListener("pointerup", (event) => {
+    const link = findLink(event);
+    if (link && link !== pressedLink && link.href === pressedLink?.href) link.click();
+    pressedLink = null;
+  });
 }
 
 /** @param {KeyboardEvent} event */
